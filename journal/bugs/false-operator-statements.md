@@ -20,7 +20,7 @@ The first design counted starts, but a restored disk that restarts often enough 
 
 - **A copy whose only witness is down.** B is copied while it runs. A and B then commit an entry that C does not receive, A stops, and B is restored. B and C have exactly the state and
   messages that they would have if B had crashed at the time of the copy. That case is the purpose of the command.
-- **Both sides of a complete cut.** A sees no message from or about B, as if B were stopped, and B likewise. The command exists for a stopped B, so each side must accept it.
+- **Both sides of a complete cut.** A sees no message from or about B, as if B were stopped, and B likewise. The command exists for a stopped B, so each side must accept it. It has since become [harmless](../continue-without.md) without `--accept-data-loss`.
 
 **Cost.** Each command takes up to 0.5 s for each node. Each start writes one small file and commits one metadata version.
 

@@ -1,6 +1,5 @@
 package io.tierflow.cli;
 
-import com.google.protobuf.Int32Value;
 import io.tierflow.node.TrainingRun;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.status.RunningLeaders;
@@ -8,6 +7,7 @@ import io.tierflow.node.status.StopCheck;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
+import io.tierflow.protocol.schema.ContinueWithoutRequest;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Member;
@@ -167,7 +167,7 @@ final class NodeCommand {
   @Command(
       name = "continue-without",
       description =
-          "States that a node is stopped, so that each group whose only other voter it is continues from the survivor. If the survivor's disk is an old copy, this loses acknowledged data.")
+          "States that a node is stopped, so that each group that needs its vote continues with its demoted replicas. If another disk of the group is an old copy, this loses acknowledged data.")
   void continueWithout(
       @Option(
               names = "--id",
@@ -175,6 +175,11 @@ final class NodeCommand {
               required = true,
               description = "The stopped node's id.")
           int nodeId,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Serve without a majority of each group's replicas. A write may then be on one disk only, and is lost if the node is merely cut off and continues too.")
+          boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection)
       throws InterruptedException {
     try (AdminClient client = connection.openClient()) {
@@ -197,9 +202,15 @@ final class NodeCommand {
               client.callNode(
                   getGrpcAddress(view, member),
                   AdminService.CONTINUE_WITHOUT,
-                  Int32Value.of(nodeId),
+                  ContinueWithoutRequest.newBuilder()
+                      .setNodeId(nodeId)
+                      .setAcceptsDataLoss(acceptsDataLoss)
+                      .build(),
                   CONFIRM_TIMEOUT_MILLIS));
         }
+      }
+      if (!acceptsDataLoss) {
+        requireMajorities(view, groupIds, nodeId);
       }
       List<Integer> leaderlessIds = awaitLeaders(client, groupIds);
       if (!leaderlessIds.isEmpty()) {
@@ -248,6 +259,18 @@ final class NodeCommand {
         .commandLine()
         .getOut()
         .println("Node " + nodeId + " trusts its disk until its next restart");
+  }
+
+  private static void requireMajorities(ClusterView view, List<Integer> groupIds, int lostNodeId) {
+    List<Integer> waitingIds =
+        groupIds.stream()
+            .filter(groupId -> !RunningLeaders.hasRunningMajority(view, groupId))
+            .toList();
+    if (!waitingIds.isEmpty()) {
+      throw new CommandException(
+          "The nodes have accepted that node %d is stopped, but groups %s continue only once a majority of their replicas runs. Start the nodes that 'tierflow status' names or, if they cannot return, repeat the command with --accept-data-loss"
+              .formatted(lostNodeId, waitingIds));
+    }
   }
 
   /** Returns the groups that still have no leader at the timeout. */

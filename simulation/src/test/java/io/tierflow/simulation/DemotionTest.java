@@ -394,7 +394,10 @@ class DemotionTest {
     scenario.runForMillis(5_000);
 
     nodeB.getNode().confirmDisk();
-    scenario.cluster.getRunningNodes().forEach(node -> node.continueWithout(nodeA.getNodeId()));
+    scenario
+        .cluster
+        .getRunningNodes()
+        .forEach(node -> node.continueWithout(nodeA.getNodeId(), true));
     scenario.runForMillis(5_000);
 
     assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
@@ -416,7 +419,7 @@ class DemotionTest {
 
     nodeB.getNode().confirmDisk(true);
     scenario.runForMillis(2_000);
-    nodeB.getNode().continueWithout(nodeA.getNodeId());
+    nodeB.getNode().continueWithout(nodeA.getNodeId(), true);
     scenario.runForMillis(5_000);
 
     assertThat(nodeB.getNode().getEngineStatuses()).isEmpty();
@@ -427,7 +430,7 @@ class DemotionTest {
     scenario.runForMillis(15_000);
     nodeB.stop(Termination.KILL);
     scenario.runForMillis(5_000);
-    nodeA.getNode().continueWithout(nodeB.getNodeId());
+    nodeA.getNode().continueWithout(nodeB.getNodeId(), true);
     waitForLeaders();
     scenario.runForMillis(2_000);
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups of five with the leader A and the voters B and C, after D and E have been demoted. */
 @Tag("simulation")
@@ -96,15 +97,19 @@ class FiveReplicaDemotionTest {
     assertWriteIsUnanswered();
   }
 
-  @Test
-  void operatorContinuesWithoutTwoOfThreeVoters() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorContinuesWithoutTwoOfThreeVoters(boolean acceptsDataLoss) {
     Stream.of(nodeB, nodeC).forEach(machine -> machine.stop(Termination.POWER_LOSS));
     demoted.forEach(Machine::start);
     scenario.runForMillis(5_000);
     assertThat(scenario.getStatusProblems(nodeA)).contains("continue-without --id");
 
-    for (Machine lost : List.of(nodeB, nodeC)) {
-      scenario.cluster.getRunningNodes().forEach(node -> node.continueWithout(lost.getNodeId()));
+    for (Machine lost : acceptsDataLoss ? List.of(nodeB, nodeC) : List.of(nodeB)) {
+      scenario
+          .cluster
+          .getRunningNodes()
+          .forEach(node -> node.continueWithout(lost.getNodeId(), acceptsDataLoss));
     }
     waitForLeaders();
 

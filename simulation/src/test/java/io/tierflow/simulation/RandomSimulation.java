@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class RandomSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(RandomSimulation.class);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+  private static final List<FaultType> DISK_LOSSES =
+      List.of(FaultType.WIPE, FaultType.ROLLBACK, FaultType.CORRUPTION, FaultType.RETURN_TO_TOKEN);
 
   /** What a passed run did. {@code resized} is whether a resize completed at least one move. */
   record Summary(
@@ -63,6 +65,10 @@ final class RandomSimulation {
       faultTypes.removeIf(FaultType.DUPLICATION::equals);
       // A step that lasts through a leap is rightly followed.
       faultTypes.removeIf(FaultType.START_AHEAD::equals);
+    }
+    if (!Collections.disjoint(faultTypes, DISK_LOSSES)) {
+      // A voter that the command has bypassed no longer protects against the loss of a disk.
+      faultTypes.removeIf(FaultType.FALSE_CONTINUATION::equals);
     }
     caseTypes = selectSubset(candidateCaseTypes, 0.5);
     cluster =

@@ -251,7 +251,6 @@ class RecoveryCommandTest {
   }
 
   @Test
-  @ExpectedFailure(message = "one leader per term")
   void continueWithoutOnBothSidesOfACutLeavesOneLeader() {
     nodeC.stop(Termination.KILL);
     scenario.runForMillis(DEMOTION_MILLIS);
@@ -274,18 +273,18 @@ class RecoveryCommandTest {
     nodeC.start();
     scenario.isolateMachine(nodeB);
     scenario.runForMillis(3_000);
-    nodeA.getNode().continueWithout(nodeB.getNodeId());
+    nodeA.getNode().continueWithout(nodeB.getNodeId(), true);
     scenario.runForMillis(5_000);
     scenario.writeRegister(nodeA, registerKey, 1);
     nodeA.stop(Termination.KILL);
     scenario.network.healLinks();
     scenario.runForMillis(3_000);
 
-    nodeB.getNode().continueWithout(nodeA.getNodeId());
+    nodeB.getNode().continueWithout(nodeA.getNodeId(), true);
     scenario.runForMillis(5_000);
 
     assertThat(scenario.cluster.findLeader(PARTITION_ID)).isNull();
-    nodeC.getNode().continueWithout(nodeA.getNodeId());
+    nodeC.getNode().continueWithout(nodeA.getNodeId(), true);
     assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
   }
 

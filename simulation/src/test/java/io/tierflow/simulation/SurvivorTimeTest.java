@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.raft.api.Role;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
@@ -48,21 +47,14 @@ class SurvivorTimeTest {
 
   /** Without a second clock, it would look like the pause of {@link #laterPauseCounts}. */
   @Test
-  @ExpectedFailure(message = "to be less than")
   void jumpOfTheClockSourceAddsNoTime() {
     Machine survivor = scenario.getLeader(1);
 
-    Machine demoted = scenario.cluster.getMachine(survivor.getNodeId() == 0 ? 1 : 0);
+    List<Machine> others = stopOtherMachines(survivor);
+    survivor.getClock().stepClockSource(7_200_000);
 
-    continueAfterOutage(
-        survivor,
-        () -> {
-          survivor.getClock().stepClockSource(7_200_000);
-          demoted.start();
-          scenario.runForMillis(1_000);
-          demoted.getNode().confirmDisk();
-          scenario.runForMillis(1_000);
-        });
+    others.getFirst().start();
+    survivor.getNode().continueWithout(others.getLast().getNodeId());
     scenario.runForMillis(10_000);
 
     verifyCalendarTime(survivor);
@@ -73,7 +65,7 @@ class SurvivorTimeTest {
     Machine survivor = scenario.getFollowers(1).getFirst();
     survivor.getClock().setSkewMillis(3_600_000);
     survivor.getClock().setSynchronized(false);
-    continueAfterOutage(survivor, () -> {});
+    continueAlone(survivor);
     scenario.cluster.waitUntil(
         "the election",
         () -> survivor.getNode().findReplica(1).role() == Role.LEADER,
@@ -137,7 +129,7 @@ class SurvivorTimeTest {
     leader.stop(Termination.KILL);
     scenario.runForMillis(OUTAGE_MILLIS);
 
-    survivor.getNode().continueWithout(leader.getNodeId());
+    survivor.getNode().continueWithout(leader.getNodeId(), true);
     scenario.runForMillis(30_000);
 
     verifyCalendarTime(survivor);
@@ -151,19 +143,23 @@ class SurvivorTimeTest {
   }
 
   private void continueAfterOutage(Machine survivor) {
-    continueAfterOutage(survivor, () -> {});
+    continueAlone(survivor);
     scenario.runForMillis(10_000);
   }
 
-  private void continueAfterOutage(Machine survivor, Runnable beforeCommand) {
+  private void continueAlone(Machine survivor) {
+    survivor.getNode().continueWithout(stopOtherMachines(survivor).getLast().getNodeId(), true);
+  }
+
+  /** Returns the demoted machine and the lost one. */
+  private List<Machine> stopOtherMachines(Machine survivor) {
     List<Machine> others =
         scenario.cluster.getMachines().stream().filter(each -> !each.equals(survivor)).toList();
     others.getFirst().stop(Termination.KILL);
     scenario.runForMillis(15_000);
     others.getLast().stop(Termination.KILL);
     scenario.runForMillis(OUTAGE_MILLIS);
-    beforeCommand.run();
-    survivor.getNode().continueWithout(others.getLast().getNodeId());
+    return others;
   }
 
   private void verifyCalendarTime(Machine gateway) {

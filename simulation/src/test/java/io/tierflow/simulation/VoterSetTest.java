@@ -101,7 +101,7 @@ class VoterSetTest {
     eraseDisk(machines.get(1));
     scenario.runForMillis(3_000);
     if (isExcluded) {
-      machines.getFirst().getNode().continueWithout(1);
+      machines.getFirst().getNode().continueWithout(1, true);
     } else {
       machines.get(1).start();
     }

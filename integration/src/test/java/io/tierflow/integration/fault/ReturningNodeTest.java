@@ -78,7 +78,17 @@ class ReturningNodeTest {
     waitUntil(
         "status names the command",
         () -> survivor.fetchPage("/status").body().contains("continue-without --id 2"));
-    assertThat(TestCluster.runCommand(command).exitCode()).isZero();
+    assertThat(TestCluster.runCommand(command).errorOutput()).contains("--accept-data-loss");
+    assertThat(
+            TestCluster.runCommand(
+                    "node",
+                    "continue-without",
+                    "--id=2",
+                    "--accept-data-loss",
+                    "--address",
+                    address)
+                .exitCode())
+        .isZero();
     survivor.waitUntilReady();
   }
 

@@ -32,7 +32,8 @@ class SoleVoterTest {
       waitUntil(
           "node 0 is the only voter",
           () -> {
-            TestCluster.runCommand("node", "continue-without", "--id=1", address);
+            TestCluster.runCommand(
+                "node", "continue-without", "--id=1", "--accept-data-loss", address);
             return hasVoters(survivor, "[0]");
           });
       client.newPublishMessageCommand().messageName("a").correlationKey("a").execute();

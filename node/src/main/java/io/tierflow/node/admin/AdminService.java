@@ -1,7 +1,6 @@
 package io.tierflow.node.admin;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.Int32Value;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -14,6 +13,7 @@ import io.tierflow.node.core.NodeCore;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
+import io.tierflow.protocol.schema.ContinueWithoutRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.InitClusterResponse;
@@ -53,10 +53,12 @@ public final class AdminService {
           ConfirmDiskRequest.getDefaultInstance(),
           ControlResponse.getDefaultInstance());
 
-  /** Applies to the node that receives the call. The request is the id of the lost node. */
-  public static final MethodDescriptor<Int32Value, ControlResponse> CONTINUE_WITHOUT =
+  /** Applies to the node that receives the call. */
+  public static final MethodDescriptor<ContinueWithoutRequest, ControlResponse> CONTINUE_WITHOUT =
       describeMethod(
-          "ContinueWithout", Int32Value.getDefaultInstance(), ControlResponse.getDefaultInstance());
+          "ContinueWithout",
+          ContinueWithoutRequest.getDefaultInstance(),
+          ControlResponse.getDefaultInstance());
 
   private AdminService() {}
 
@@ -100,8 +102,8 @@ public final class AdminService {
             CONTINUE_WITHOUT,
             createHandler(
                 loop,
-                (Int32Value request, Consumer<ControlResponse> callback) ->
-                    core.getRecoveryCommands().continueWithout(request.getValue(), callback)))
+                (ContinueWithoutRequest request, Consumer<ControlResponse> callback) ->
+                    core.getRecoveryCommands().continueWithout(request, callback)))
         .build();
   }
 

@@ -9,6 +9,7 @@ import io.tierflow.node.status.StatusDocument;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
+import io.tierflow.protocol.schema.ContinueWithoutRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.NodeStatus;
@@ -159,11 +160,12 @@ public final class RecoveryCommands {
         .anyMatch(voter -> voter.getNodeId() == nodeId && voter.getDiskId() != local.getDiskId());
   }
 
-  public void continueWithout(int lostNodeId, Consumer<ControlResponse> callback) {
-    runWithView(callback, view -> callback.accept(decideExclusion(view, lostNodeId)));
+  public void continueWithout(ContinueWithoutRequest request, Consumer<ControlResponse> callback) {
+    runWithView(callback, view -> callback.accept(decideExclusion(view, request)));
   }
 
-  private ControlResponse decideExclusion(ClusterView view, int lostNodeId) {
+  private ControlResponse decideExclusion(ClusterView view, ContinueWithoutRequest request) {
+    int lostNodeId = request.getNodeId();
     for (NodeStatus status : view.getNodesList()) {
       if (status.getNodeId() == lostNodeId || status.getHeardNodeIdsList().contains(lostNodeId)) {
         return createRefusal(
@@ -180,7 +182,7 @@ public final class RecoveryCommands {
                     .anyMatch(other -> other.getCommitIndex() > local.getLastIndex()))
             .map(NodeStatus.Replica::getGroupId)
             .collect(Collectors.toSet());
-    replicaLoops.continueWithout(lostNodeId, outdatedGroupIds);
+    replicaLoops.continueWithout(lostNodeId, request.getAcceptsDataLoss(), outdatedGroupIds);
     return SUCCESS;
   }
 

@@ -171,12 +171,9 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
     runOnAll(loop -> loop.getReplicas().confirmDisk());
   }
 
-  /**
-   * Lets the groups without a leader, whose even number of voters includes node {@code nodeId}, go
-   * on without it.
-   */
-  public void continueWithout(int nodeId, Set<Integer> skippedGroupIds) {
-    runOnAll(loop -> loop.getReplicas().continueWithout(nodeId, skippedGroupIds));
+  /** Lets the groups without a leader that have a voter on node {@code nodeId} go on without it. */
+  public void continueWithout(int nodeId, boolean acceptsDataLoss, Set<Integer> skippedGroupIds) {
+    runOnAll(loop -> loop.getReplicas().continueWithout(nodeId, acceptsDataLoss, skippedGroupIds));
   }
 
   private <T> void collectResults(

@@ -1,8 +1,10 @@
 package io.tierflow.node.status;
 
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.raft.api.Role;
+import io.tierflow.raft.core.Configurations;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,9 +25,40 @@ public final class RunningLeaders {
                     && replica.getVoterNodeIdsCount() % 2 == 0))
         .map(NodeStatus.Replica::getGroupId)
         .distinct()
-        .filter(groupId -> !hasLeader(view, groupId) && !hasUnreadableSurvivor(view, groupId))
+        .filter(groupId -> !hasLeader(view, groupId))
         .sorted()
         .toList();
+  }
+
+  /** Whether the group's running replicas, demoted ones included, are enough to elect a leader. */
+  public static boolean hasRunningMajority(ClusterView view, int groupId) {
+    return Configurations.hasQuorum(
+        getElectionConfiguration(view, groupId),
+        member ->
+            view.getNodesList().stream()
+                .filter(status -> status.getNodeId() == member.getNodeId())
+                .flatMap(status -> status.getReplicasList().stream())
+                .anyMatch(replica -> replica.getGroupId() == groupId));
+  }
+
+  /** Returns the nodes other than {@code lostNodeId} that have a replica and do not answer. */
+  public static List<Integer> findStoppedReplicaNodes(
+      ClusterView view, int groupId, int lostNodeId) {
+    List<Integer> runningIds = view.getNodesList().stream().map(NodeStatus::getNodeId).toList();
+    return Configurations.getNodeIds(
+            Configurations.getAllVoters(getElectionConfiguration(view, groupId)))
+        .stream()
+        .filter(nodeId -> nodeId != lostNodeId && !runningIds.contains(nodeId))
+        .sorted()
+        .toList();
+  }
+
+  private static Configuration getElectionConfiguration(ClusterView view, int groupId) {
+    return Configurations.includeDemoted(
+        streamReplicas(view)
+            .filter(replica -> replica.getGroupId() == groupId)
+            .map(NodeStatus.Replica::getConfiguration)
+            .reduce(Configuration.getDefaultInstance(), Configurations::selectNewer));
   }
 
   /** Whether one of the group's two voters cannot read its store, and thus needs the other. */

@@ -1,5 +1,7 @@
 package io.tierflow.node.status;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -353,7 +355,9 @@ public final class StatusDocument {
           "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
               .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
     } else if (!replica.getCaughtUp() && findLostPartner(replica) != null) {
-      problems.add(selectLostPartnerFormat(group).formatted(subject, findLostPartner(replica)));
+      problems.add(
+          subject
+              + describeLostPartner(group.getGroupId(), requireNonNull(findLostPartner(replica))));
     } else if (!replica.getCaughtUp() && lacksQuorum(replica)) {
       problems.add(
           "%s has no quorum, because its voters on nodes %s do not answer. Start them"
@@ -365,10 +369,22 @@ public final class StatusDocument {
     }
   }
 
-  private String selectLostPartnerFormat(Group group) {
-    return RunningLeaders.hasUnreadableSurvivor(view, group.getGroupId())
-        ? "%s has no quorum without node %d, and the surviving voter's store is unreadable. Start node %<d"
-        : "%s has no quorum without node %d. Start it or, if it cannot return, run 'tierflow node continue-without --id %<d'";
+  private String describeLostPartner(int groupId, int nodeId) {
+    String command = "tierflow node continue-without --id " + nodeId;
+    String problem = " has no quorum without node " + nodeId;
+    if (RunningLeaders.hasRunningMajority(view, groupId)) {
+      return "%s. Start it or, if it cannot return, run '%s'".formatted(problem, command);
+    }
+    if (RunningLeaders.hasUnreadableSurvivor(view, groupId)) {
+      return "%s, and the surviving voter's store is unreadable. Start node %d"
+          .formatted(problem, nodeId);
+    }
+    List<Integer> stoppedIds = RunningLeaders.findStoppedReplicaNodes(view, groupId, nodeId);
+    return stoppedIds.isEmpty()
+        ? "%s. Start it or, if it cannot return, run '%s --accept-data-loss'"
+            .formatted(problem, command)
+        : "%s. Start it or, if it cannot return, start nodes %s and run '%s'. Without those, add --accept-data-loss"
+            .formatted(problem, stoppedIds, command);
   }
 
   private boolean lacksQuorum(NodeStatus.Replica replica) {

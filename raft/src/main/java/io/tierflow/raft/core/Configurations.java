@@ -119,12 +119,17 @@ public final class Configurations {
   static Configuration.Builder setOutgoing(Configuration.Builder next, Configuration current) {
     return next.addAllOutgoingVoters(current.getVotersList())
         .setOutgoingQuorumSize(current.getQuorumSize())
+        .addAllOutgoingMembers(current.getMembersList())
         .setOutgoingEpoch(current.getEpoch());
   }
 
   /** Returns the final configuration that follows {@code joint}. */
   static Configuration.Builder clearOutgoing(Configuration joint) {
-    return joint.toBuilder().clearOutgoingVoters().clearOutgoingQuorumSize().clearOutgoingEpoch();
+    return joint.toBuilder()
+        .clearOutgoingVoters()
+        .clearOutgoingQuorumSize()
+        .clearOutgoingMembers()
+        .clearOutgoingEpoch();
   }
 
   private static int encodeQuorumSize(List<ReplicaId> voters, int minQuorumSize) {
@@ -160,6 +165,44 @@ public final class Configurations {
   }
 
   /**
+   * Makes all members of each set voters again, if its quorums are majorities of those members. All
+   * quorums of the result then intersect those of any other replica, whether that includes its
+   * demoted members or not. See journal/continue-without.md.
+   */
+  public static Configuration includeDemoted(Configuration configuration) {
+    Configuration.Builder next = configuration.toBuilder();
+    List<ReplicaId> members = configuration.getMembersList();
+    if (hasOnlyMajorityQuorums(
+        configuration.getVotersList(), configuration.getQuorumSize(), members)) {
+      setMembers(next, getRankedMembers(configuration), List.of());
+    }
+    List<ReplicaId> outgoing = configuration.getOutgoingMembersList();
+    if (!outgoing.isEmpty()
+        && hasOnlyMajorityQuorums(
+            configuration.getOutgoingVotersList(),
+            configuration.getOutgoingQuorumSize(),
+            outgoing)) {
+      next.clearOutgoingVoters()
+          .addAllOutgoingVoters(outgoing)
+          .clearOutgoingQuorumSize()
+          .clearOutgoingMembers();
+    }
+    return createStepIfChanged(configuration, next);
+  }
+
+  private static boolean hasOnlyMajorityQuorums(
+      List<ReplicaId> voters, int encodedQuorumSize, List<ReplicaId> members) {
+    return decodeQuorumSize(voters, encodedQuorumSize) > members.size() / 2;
+  }
+
+  /** Whether {@code replica} belongs to a set in which it has no vote. */
+  static boolean isDemoted(Configuration configuration, ReplicaId replica) {
+    return getDemoted(configuration).contains(replica)
+        || (configuration.getOutgoingMembersList().contains(replica)
+            && !configuration.getOutgoingVotersList().contains(replica));
+  }
+
+  /**
    * Demotes voters on the nodes {@code nodeIds} in each set, and shrinks its quorum by as many. The
    * smaller quorum must intersect all quorums of the set, so that it loses no entry and repeats no
    * term. That excludes one of two or four voters, and two of three that all form the quorum.
@@ -183,6 +226,11 @@ public final class Configurations {
         .setOutgoingQuorumSize(
             encodeQuorumSize(
                 outgoing, configuration.getOutgoingQuorumSize() - excludedOutgoing.size()));
+    return createStepIfChanged(configuration, next);
+  }
+
+  private static Configuration createStepIfChanged(
+      Configuration configuration, Configuration.Builder next) {
     return next.build().equals(configuration)
         ? configuration
         : next.setStep(configuration.getStep() + 1).clearAnnounced().build();

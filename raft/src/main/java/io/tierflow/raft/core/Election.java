@@ -79,14 +79,14 @@ final class Election {
 
   boolean canCampaign() {
     return replica.conditions.canLead()
-        && replica.isVoter()
+        && Configurations.isVoter(replica.getElectionConfiguration(), replica.id)
         && !isOutdatedSurvivor()
         && recovery.permitsVote(replica.getTerm() + 1, log.getLastPosition());
   }
 
   /** The lost node may itself have continued without this replica, and committed more entries. */
   private boolean isOutdatedSurvivor() {
-    return !replica.lostNodeIds.isEmpty()
+    return replica.includesDemoted
         && Configurations.isNewer(recovery.getNewestCommitted(), replica.getConfiguration());
   }
 
@@ -108,6 +108,7 @@ final class Election {
 
   /** The replica has received a message from the leader of its term, or has become that leader. */
   void onLeaderContact() {
+    replica.includesDemoted = false;
     replica.lostNodeIds.clear();
     absentVoters.clear();
     restartTimeout();
@@ -199,8 +200,9 @@ final class Election {
             .setLastIndex(position.index())
             .setLastTerm(position.term())
             .setConfiguration(replica.getConfiguration())
+            .setIncludesDemoted(replica.includesDemoted)
             .build();
-    for (ReplicaId voter : Configurations.getAllVoters(replica.getConfiguration())) {
+    for (ReplicaId voter : Configurations.getAllVoters(replica.getElectionConfiguration())) {
       if (!voter.equals(replica.id) && !campaign.grantingVoters().contains(voter)) {
         replica.output.sendMessage(replica.createMessage(voter).setVoteRequest(request));
       }

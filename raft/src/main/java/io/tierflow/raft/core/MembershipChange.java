@@ -27,9 +27,13 @@ final class MembershipChange {
   private final ReplicaState replica;
   private final Peers peers;
 
+  /** Whether an operator's {@code continue-without} preceded the election. */
+  private final boolean hasLostVoter;
+
   MembershipChange(ReplicaState replica, Peers peers) {
     this.replica = replica;
     this.peers = peers;
+    hasLostVoter = replica.includesDemoted;
   }
 
   /** Returns the replicas of a target that is not reached yet and that are not members. */
@@ -212,7 +216,9 @@ final class MembershipChange {
 
   private boolean isPresumedDead(ReplicaId member) {
     PeerReplicator peer = peers.findPeer(member);
-    return peer != null && peer.health.isPresumedDead();
+    return peer != null
+        && (peer.health.isPresumedDead()
+            || (hasLostVoter && peer.getIncarnation() == 0 && peer.health.hasResponseTimedOut()));
   }
 
   private Optional<Configuration.Builder> beginChange(

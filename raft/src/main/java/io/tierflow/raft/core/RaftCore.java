@@ -311,11 +311,18 @@ public final class RaftCore {
 
   /**
    * An operator asserts that node {@code nodeId} is stopped, and that the disks of the other nodes
-   * are not old copies. A group that has a leader, or a quorum without that node, is not affected.
+   * are not old copies. A group without a leader that has a voter there elects one among all its
+   * members, the demoted ones included. With {@code acceptsDataLoss}, fewer voters suffice instead.
    */
-  public void continueWithout(int nodeId) {
-    if (roles.getLeaderId() == null && nodeId != replica.id.getNodeId()) {
-      replica.lostNodeIds.add(nodeId);
+  public void continueWithout(int nodeId, boolean acceptsDataLoss) {
+    List<ReplicaId> voters = Configurations.getAllVoters(getConfiguration());
+    if (roles.getLeaderId() == null
+        && nodeId != replica.id.getNodeId()
+        && Configurations.getNodeIds(voters).contains(nodeId)) {
+      replica.includesDemoted = true;
+      if (acceptsDataLoss) {
+        replica.lostNodeIds.add(nodeId);
+      }
     }
   }
 
@@ -401,6 +408,9 @@ public final class RaftCore {
     ReplicaId sender = message.getSender();
     switch (message.getBodyCase()) {
       case VOTE_REQUEST -> {
+        // The command has not reached a demoted replica that started later.
+        replica.includesDemoted |=
+            message.getVoteRequest().getIncludesDemoted() && roles.getLeaderId() == null;
         advanceRecovery(
             () -> recovery.onVoteRequest(sender, message.getVoteRequest().getConfiguration()));
         election.onVoteRequest(message);

@@ -59,7 +59,10 @@ final class ReplicaState {
   /** The node is shutting down, so a local leader transfers its leadership. */
   boolean handoverDue;
 
-  /** The nodes that an operator has declared lost. Cleared when the group has a leader. */
+  /** An operator has declared a voter lost. Cleared when the group has a leader. */
+  boolean includesDemoted;
+
+  /** The lost nodes for which the operator accepts a quorum without a majority of the members. */
   final Set<Integer> lostNodeIds = new LinkedHashSet<>();
 
   ReplicaState(
@@ -109,12 +112,15 @@ final class ReplicaState {
 
   /** Returns the configuration whose quorum elects this replica, and which it then starts with. */
   Configuration getElectionConfiguration() {
-    if (lostNodeIds.isEmpty()) {
+    if (!includesDemoted) {
       return getConfiguration();
     }
     Configuration reduced = Configurations.excludeLostNodes(getConfiguration(), lostNodeIds);
     // A sole voter with a damaged disk cannot restart.
-    return isIrreparableAmong(Configurations.getAllVoters(reduced)) ? getConfiguration() : reduced;
+    return reduced.equals(getConfiguration())
+            || isIrreparableAmong(Configurations.getAllVoters(reduced))
+        ? Configurations.includeDemoted(getConfiguration())
+        : reduced;
   }
 
   /** Whether the store is unreadable, and {@code members} has none to replace it from. */

@@ -236,7 +236,24 @@ final class VoterRecovery {
     return Stream.concat(members.stream(), configuration.getAnnouncedList().stream());
   }
 
+  /**
+   * After {@code continue-without}, a demoted replica cannot wait for the lost voter. Every leader
+   * and every commit has needed one of the voters that have answered.
+   */
+  private boolean hasAnswerFromEveryQuorum() {
+    List<Configuration> configurations = getPossibleConfigurations();
+    return configurations.stream()
+            .anyMatch(configuration -> Configurations.isDemoted(configuration, replica.id))
+        && configurations.stream()
+            .allMatch(configuration ->
+                Configurations.blocksEveryQuorum(
+                    configuration, voter -> answers.containsKey(voter) && !isEmpty(voter)));
+  }
+
   private List<ReplicaId> getAwaitedReplicas() {
+    if (replica.includesDemoted && hasAnswerFromEveryQuorum()) {
+      return List.of();
+    }
     return getRequiredReplicas().stream()
         .filter(member -> !hasAnswered(member) || isInEmptyQuorum(member))
         .toList();

@@ -190,10 +190,11 @@ public final class ReplicaHost {
   }
 
   /** See {@link RaftCore#continueWithout}. */
-  public void continueWithout(int nodeId, Set<Integer> skippedGroupIds) {
+  public void continueWithout(int nodeId, boolean acceptsDataLoss, Set<Integer> skippedGroupIds) {
     getReplicas().stream()
         .filter(replica -> !skippedGroupIds.contains(replica.getStatus().groupId()))
-        .forEach(replica -> replica.deliverInput(core -> core.continueWithout(nodeId)));
+        .forEach(
+            replica -> replica.deliverInput(core -> core.continueWithout(nodeId, acceptsDataLoss)));
   }
 
   /**

@@ -230,7 +230,7 @@ class DamagedReplicaTest {
     survivor.start();
     cluster.runForMillis(1_000);
 
-    survivor.executeTask(() -> survivor.host.continueWithout(1, Set.of()));
+    survivor.executeTask(() -> survivor.host.continueWithout(1, true, Set.of()));
     cluster.runForMillis(1_000);
     damageStore(survivor, true);
     survivor.executeTask(() -> survivor.host.confirmDisk());
@@ -248,7 +248,7 @@ class DamagedReplicaTest {
     cluster.getNode(1).killProcess();
     damageStore(survivor, false);
     cluster.runForMillis(5_000);
-    survivor.executeTask(() -> survivor.host.continueWithout(1, Set.of()));
+    survivor.executeTask(() -> survivor.host.continueWithout(1, true, Set.of()));
     cluster.waitForWrites();
 
     damageStore(survivor, true);
@@ -266,7 +266,7 @@ class DamagedReplicaTest {
     cluster.runForMillis(15_000);
     cluster.getNode(1).killProcess();
     cluster.runForMillis(5_000);
-    survivor.executeTask(() -> survivor.host.continueWithout(1, Set.of()));
+    survivor.executeTask(() -> survivor.host.continueWithout(1, true, Set.of()));
     cluster.waitForWrites();
     damageStore(survivor, true);
     cluster.runForMillis(10_000);
@@ -315,7 +315,6 @@ class DamagedReplicaTest {
   }
 
   @Test
-  @ExpectedFailure(message = "writes without the lost voter")
   void demotedReplicaRepairsAnUnreadableSurvivor() {
     TestCluster cluster = startWithLongLogs();
     cluster.getNode(2).killProcess();
@@ -327,7 +326,7 @@ class DamagedReplicaTest {
     cluster.runForMillis(5_000);
 
     for (TestNode node : List.of(cluster.getNode(0), cluster.getNode(2))) {
-      node.executeTask(() -> node.host.continueWithout(1, Set.of()));
+      node.executeTask(() -> node.host.continueWithout(1, false, Set.of()));
     }
 
     assertWritesResume(cluster, "writes without the lost voter");

@@ -3,6 +3,7 @@ package io.tierflow.simulation.cluster;
 import io.tierflow.gateway.placement.InstancePlacement;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.ContinueWithoutRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.InitClusterResponse;
@@ -62,8 +63,18 @@ public record RunningNode(
 
   /** Runs this node's part of {@code tierflow node continue-without}. */
   public List<ControlResponse> continueWithout(int nodeId) {
+    return continueWithout(nodeId, false);
+  }
+
+  /** The list receives the response. */
+  public List<ControlResponse> continueWithout(int nodeId, boolean acceptsDataLoss) {
+    ContinueWithoutRequest request =
+        ContinueWithoutRequest.newBuilder()
+            .setNodeId(nodeId)
+            .setAcceptsDataLoss(acceptsDataLoss)
+            .build();
     List<ControlResponse> responses = new ArrayList<>();
-    loop.execute(() -> core.getRecoveryCommands().continueWithout(nodeId, responses::add));
+    loop.execute(() -> core.getRecoveryCommands().continueWithout(request, responses::add));
     return responses;
   }
 

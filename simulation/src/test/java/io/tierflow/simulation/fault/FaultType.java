@@ -45,6 +45,7 @@ public enum FaultType {
   STORE_DAMAGE(DiskFaults::damageStore),
   CONFIRM_DISK(OperatorActions::confirmDisk),
   ROLLING_UPGRADE(injector -> injector.upgrade.start()),
+  FALSE_CONTINUATION(OperatorActions::continueOnBothSides),
   RESIZE(OperatorActions::resizeCluster),
   RESIZE_ACTION(OperatorActions::steerResize),
   ADD_NODE(OperatorActions::addNode),

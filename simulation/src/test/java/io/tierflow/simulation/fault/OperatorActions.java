@@ -10,6 +10,7 @@ import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,31 @@ final class OperatorActions {
       submitRequest(injector, ControlRequest.newBuilder().setResizeAction(ResizeAction.RESUME));
     }
     injector.cluster.getScheduler().schedule(Duration.ofSeconds(1), () -> resumeResize(injector));
+  }
+
+  /**
+   * Lets a voter be demoted, cuts another node off, and runs {@code continue-without} on both
+   * sides. It bypasses the command's refusals, which safety must not need.
+   */
+  static void continueOnBothSides(FaultInjector injector) {
+    ProcessFaults.stopForLong(injector);
+    injector.scheduleFault(
+        injector.random.nextLong(9_000_000_000L, 12_000_000_000L),
+        () -> {
+          NetworkFaults.isolateNodes(injector, List.of(injector.pickMachine().getNodeId()));
+          injector.scheduleFault(
+              injector.random.nextLong(1_500_000_000), () -> declareAllLost(injector));
+        });
+  }
+
+  private static void declareAllLost(FaultInjector injector) {
+    for (RunningNode node : injector.cluster.getRunningNodes()) {
+      for (Machine lost : injector.cluster.getMachines()) {
+        node.loop()
+            .execute(() ->
+                node.core().getReplicaLoops().continueWithout(lost.getNodeId(), false, Set.of()));
+      }
+    }
   }
 
   /** Adds a new machine, or takes back a drained or removed one. */

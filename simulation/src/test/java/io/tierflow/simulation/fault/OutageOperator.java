@@ -4,6 +4,7 @@ import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
+import io.tierflow.raft.core.Configurations;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
@@ -78,11 +79,29 @@ final class OutageOperator {
     if (wasRequired && isRequired) {
       LOG.info("An operator continues without node {}", brokenId);
       broken.stop(Termination.KILL);
-      getOtherNodes(brokenId).forEach(node -> node.continueWithout(brokenId));
+      boolean acceptsDataLoss =
+          cluster.getActiveGroups().stream().anyMatch(group -> lacksMajority(group, brokenId));
+      getOtherNodes(brokenId).forEach(node -> node.continueWithout(brokenId, acceptsDataLoss));
     }
     cluster
         .getScheduler()
         .schedule(CHECK_INTERVAL, () -> continueWithoutIfRequired(broken, isRequired));
+  }
+
+  /** The group has only two replicas, or has already deleted the demoted one. */
+  private boolean lacksMajority(Group group, int brokenId) {
+    return getReplicas(group.getGroupId(), brokenId).stream()
+        .map(ReplicaStatus::configuration)
+        .reduce(Configurations::selectNewer)
+        .filter(configuration ->
+            !Configurations.hasQuorum(
+                Configurations.includeDemoted(configuration),
+                member ->
+                    getOtherNodes(brokenId).stream()
+                        .anyMatch(node ->
+                            node.getNodeId() == member.getNodeId()
+                                && node.findReplica(group.getGroupId()) != null)))
+        .isPresent();
   }
 
   /** A replica that is behind may have a configuration that the group has left. */
