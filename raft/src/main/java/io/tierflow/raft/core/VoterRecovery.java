@@ -208,6 +208,9 @@ final class VoterRecovery {
     if (!isPossibleVoter()) {
       return List.of();
     }
+    if (replica.includesDemoted && hasAnswerFromEveryQuorum()) {
+      return answers.keySet().stream().filter(this::hasReportedEntries).toList();
+    }
     return Stream.concat(
             getPossibleConfigurations().stream().flatMap(this::streamRequiredReplicas),
             isOnlyReplica() || isBlockedByAbsence() ? streamRecordedReplicas() : Stream.empty())
@@ -246,14 +249,14 @@ final class VoterRecovery {
             .anyMatch(configuration -> Configurations.isDemoted(configuration, replica.id))
         && configurations.stream()
             .allMatch(configuration ->
-                Configurations.blocksEveryQuorum(
-                    configuration, voter -> answers.containsKey(voter) && !isEmpty(voter)));
+                Configurations.blocksEveryQuorum(configuration, this::hasReportedEntries));
+  }
+
+  private boolean hasReportedEntries(ReplicaId member) {
+    return answers.containsKey(member) && !isEmpty(member);
   }
 
   private List<ReplicaId> getAwaitedReplicas() {
-    if (replica.includesDemoted && hasAnswerFromEveryQuorum()) {
-      return List.of();
-    }
     return getRequiredReplicas().stream()
         .filter(member -> !hasAnswered(member) || isInEmptyQuorum(member))
         .toList();
