@@ -113,7 +113,7 @@ final class LocalCommand {
       throws IOException, InterruptedException {
     LocalCluster cluster = LocalCluster.open(directory);
     try (AdminClient client = new AdminClient(cluster.getAddresses(), cluster.readCredentials())) {
-      new RollingRestart(cluster, client, command.commandLine().getErr()).restartNodes();
+      new LocalRestart(cluster, client, command.commandLine().getErr()).restartNodes();
     }
     command.commandLine().getOut().println("All nodes run release " + Release.getVersion());
   }

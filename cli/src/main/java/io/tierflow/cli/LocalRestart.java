@@ -19,14 +19,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Restarts the nodes of a local cluster with this process's release, while the cluster serves. */
-final class RollingRestart {
+final class LocalRestart {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
   private final LocalCluster cluster;
   private final AdminClient client;
   private final PrintWriter progress;
 
-  RollingRestart(LocalCluster cluster, AdminClient client, PrintWriter progress) {
+  LocalRestart(LocalCluster cluster, AdminClient client, PrintWriter progress) {
     this.cluster = cluster;
     this.client = client;
     this.progress = progress;
@@ -79,7 +79,7 @@ final class RollingRestart {
     }
     if (metadata.getReplicationFactor() < 3) {
       throw new CommandException(
-          "With %d replicas, every restart interrupts the cluster. Use 'tierflow local stop' and 'local start'"
+          "A rolling restart needs at least 3 replicas, and this cluster has %d. Use 'tierflow local stop' and 'local start'"
               .formatted(metadata.getReplicationFactor()));
     }
   }
