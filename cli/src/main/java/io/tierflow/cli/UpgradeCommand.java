@@ -56,12 +56,12 @@ final class UpgradeCommand {
       int level = status.getTargetLevel();
       // Without an upgrade in this view, the control group still confirms that it is not outdated.
       client.submitOperation(ControlRequest.newBuilder().setRaiseFeatureLevel(level));
-      awaitLevel(client, level);
-      output.println(
-          status.isUpgradeInProgress()
-              ? "The feature level is now " + level
-              : "The feature level is already %d, the highest that the nodes support"
-                  .formatted(level));
+      if (status.isUpgradeInProgress()) {
+ awaitLevel(client, level);
+ output.println("The feature level is now " + level);
+} else {
+ output.println("The feature level is already %d, the highest that the nodes support".formatted(level));
+}
     }
   }
 
