@@ -26,6 +26,7 @@
     <module>control</module>
     <module>partition</module>
     <module>gateway</module>
+    <module>archive</module>
     <module>history</module>
     <module>export</module>
     <module>node</module>
