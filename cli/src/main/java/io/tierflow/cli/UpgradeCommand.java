@@ -57,11 +57,12 @@ final class UpgradeCommand {
       // Without an upgrade in this view, the control group still confirms that it is not outdated.
       client.submitOperation(ControlRequest.newBuilder().setRaiseFeatureLevel(level));
       if (status.isUpgradeInProgress()) {
- awaitLevel(client, level);
- output.println("The feature level is now " + level);
-} else {
- output.println("The feature level is already %d, the highest that the nodes support".formatted(level));
-}
+        awaitLevel(client, level);
+        output.println("The feature level is now " + level);
+      } else {
+        output.println(
+            "The feature level is already %d, the highest that the nodes support".formatted(level));
+      }
     }
   }
 
