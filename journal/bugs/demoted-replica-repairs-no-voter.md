@@ -13,7 +13,13 @@ no transfer in progress, and a quorum of the new voters that has caught up. The 
 
 **Cost.** None in formats or messages.
 
-**Limits.** The log must still reach the demoted replica. A leader with an unreadable store completes no joint configuration, so the group still waits if both reads fail in the middle of the demotion.
-`DamagedReplicaTest.intactReplicaRepairsVotersWhoseReadsFailDuringItsDemotion` is the expected failure. A fix changes the rules of membership, and was not tried.
+**Limits.** The log must still reach the demoted replica.
 
-**Test.** `DamagedReplicaTest.twoVotersWithUnreadableStoresPromoteTheReplicaThatRepairsThem`; `scripts/operator/demoted-replica-repairs-no-voter.py`.
+**A later fix.** Such a leader completed no joint configuration, so the group stayed stopped if both reads failed in the middle of the demotion. Completing one needs only the log, so it now does,
+which also replaces the exception for a sole voter. It still completes none that removes a member: that member may have the only intact store, and the control group would delete it.
+
+Two waits remain on purpose, both with the third replica down. Two damaged stores stop committing when the backlog is full, and so does a repair that outlasts the log. Applying and trimming instead would drop the
+entries that the intact replica needs, and no intact store could then send it a snapshot. That is reasoning; it was not tried.
+
+**Test.** `DamagedReplicaTest.twoVotersWithUnreadableStoresPromoteTheReplicaThatRepairsThem`, `intactReplicaRepairsVotersWhoseReadsFailDuringItsDemotion` and
+`leaderWithAnUnreadableStoreDoesNotRemoveTheOnlyIntactReplica`; `scripts/operator/demoted-replica-repairs-no-voter.py`.

@@ -80,17 +80,12 @@ final class Leader implements RoleState, Leadership {
     return sessionStarted && log.getConfigurations().isLatestCommitted();
   }
 
-  /**
-   * A leader with an unreadable store starts no session, and only a demoted replica may be intact.
-   * No change starts from a joint configuration of several voters: the successor completes it.
-   */
+  /** A leader with an unreadable store starts no session, and only a demoted replica may be intact. */
   private boolean mustPromoteSuccessor() {
     return log.getCommitIndex() >= firstIndex
         && log.getConfigurations().isLatestCommitted()
         && replica.storeHealth == StoreHealth.UNREADABLE
-        && !transfer.isActive()
-        && (!Configurations.isJoint(replica.getConfiguration())
-            || Configurations.getAllVoters(replica.getConfiguration()).size() == 1);
+        && !transfer.isActive();
   }
 
   private long computeRetainedIndex() {

@@ -55,9 +55,18 @@ final class MembershipChange {
     return buildProposal(findNextConfiguration());
   }
 
-  /** Has the requirements of {@link #proposeNextConfiguration}, and removes no replica. */
+  /**
+   * Has the requirements of {@link #proposeNextConfiguration}, and removes no replica: an outgoing
+   * one may have the only intact store.
+   */
   Optional<Configuration> proposeRepromotion() {
-    return buildProposal(findRepromotion(replica.getConfiguration()));
+    Configuration current = replica.getConfiguration();
+    if (!Configurations.isJoint(current)) {
+      return buildProposal(findRepromotion(current));
+    }
+    boolean keepsAllMembers =
+        Configurations.getRankedMembers(current).containsAll(Configurations.getAllMembers(current));
+    return keepsAllMembers ? proposeNextConfiguration() : Optional.empty();
   }
 
   private Optional<Configuration> buildProposal(Optional<Configuration.Builder> builder) {

@@ -298,7 +298,6 @@ class DamagedReplicaTest {
   }
 
   @Test
-  @ExpectedFailure(message = "writes after the return of the intact replica")
   void intactReplicaRepairsVotersWhoseReadsFailDuringItsDemotion() {
     TestCluster cluster = startWithLongLogs();
     cluster.getNode(2).killProcess();
@@ -312,6 +311,22 @@ class DamagedReplicaTest {
     cluster.getNode(2).start();
 
     assertWritesResume(cluster, "writes after the return of the intact replica");
+  }
+
+  @Test
+  void leaderWithAnUnreadableStoreDoesNotRemoveTheOnlyIntactReplica() {
+    TestCluster cluster = TestCluster.start(4);
+    ReplicaLog log = cluster.getNode(0).host.getReplicas().getFirst().getLog();
+    cluster.setTarget(0, 1, 3);
+    cluster.waitUntil(
+        "the joint configuration commits",
+        () -> log.getCommittedConfiguration().getOutgoingVotersCount() > 0);
+    cluster.getNode(3).killProcess();
+    cluster.nodes.subList(0, 2).forEach(node -> damageStore(node, true));
+
+    cluster.runForMillis(10_000);
+
+    assertThat(log.getCommittedConfiguration().getOutgoingVotersCount()).isEqualTo(3);
   }
 
   @Test
