@@ -149,6 +149,9 @@ final class RandomSimulation {
         "convergence",
         new ConvergenceCheck(cluster, brokenNodeIds)::findProblems,
         PROGRESS_TIMEOUT);
+    if (brokenNodeIds.isEmpty()) {
+      ZoneLossCheck.verifyZoneLoss(cluster, random);
+    }
     LeakCheck.verifyCleanup(cluster, PROGRESS_TIMEOUT);
     return new Summary(
         scheduler.getTraceHash(),

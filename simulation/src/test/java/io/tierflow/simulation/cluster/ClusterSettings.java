@@ -94,7 +94,7 @@ public record ClusterSettings(
         nodeCount,
         random.nextInt(1, 5),
         nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : minReplicaCount,
-        pickValue(random, 0, 0, 2, 3),
+        Integer.getInteger("simulation.zones", pickValue(random, 0, 0, 2, 3)),
         Latency.ofMicros(50, pickValue(random, 500, 500, 10_000)),
         Latency.ofMicros(20, pickValue(random, 200, 1_000, 10_000)),
         new Tuning(

@@ -22,6 +22,8 @@ public enum FaultType {
   LONG_ABSENCE(ProcessFaults::stopForLong),
   POWER_LOSS_IN_WRITE(ProcessFaults::cutPowerInWrite),
   CLUSTER_POWER_LOSS(ProcessFaults::cutClusterPower),
+  ZONE_POWER_LOSS(ZoneFaults::cutZonePower),
+  ZONE_ISOLATION(ZoneFaults::isolateZone),
   GRACEFUL_RESTART(ProcessFaults::restartGracefully),
   NEW_LEADER_FAILURE(ProcessFaults::failNextLeader),
   HANDOFF_FAILURE(ProcessFaults::failNodeInHandoff),
