@@ -19,7 +19,6 @@ import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +93,7 @@ final class ActivePartition {
         state.scheduler.getRecentFailure());
   }
 
-  OptionalLong getUnverifiedMillis() {
+  long getUnverifiedMillis() {
     return state.clock.getUnverifiedMillis();
   }
 

@@ -15,7 +15,6 @@ import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,8 +91,8 @@ final class PartitionLeader implements LeaderSession.Listener {
     listener.onEngineStarted(state.leader, active);
   }
 
-  OptionalLong getUnverifiedMillis() {
-    return state == null ? OptionalLong.empty() : state.clock.getUnverifiedMillis();
+  long getUnverifiedMillis() {
+    return state == null ? 0 : state.clock.getUnverifiedMillis();
   }
 
   @Override

@@ -124,7 +124,7 @@ final class FakeSession implements LeaderSession {
             new GroupClocks.Reading(
                 0,
                 clock.getMillis(),
-                clock.updateTrust(),
+                clock.getTrust(),
                 clock.getBootId(),
                 clock.getUptimeMillis(),
                 0)));

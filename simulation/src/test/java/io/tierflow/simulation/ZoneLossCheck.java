@@ -26,7 +26,8 @@ final class ZoneLossCheck {
 
   static void verifyZoneLoss(SimulatedCluster cluster, RandomGenerator random) {
     Metadata metadata = cluster.getNewestMetadata();
-    List<String> zones = metadata.getMembersList().stream().map(Member::getZone).distinct().toList();
+    List<String> zones =
+        metadata.getMembersList().stream().map(Member::getZone).distinct().toList();
     if (zones.size() < 3 || !Zones.findDependentGroupIds(metadata).isEmpty()) {
       return;
     }
@@ -61,7 +62,8 @@ final class ZoneLossCheck {
         Scenario.TIMEOUT);
   }
 
-  private static boolean hasLeaderWithout(SimulatedCluster cluster, Group group, List<Machine> lost) {
+  private static boolean hasLeaderWithout(
+      SimulatedCluster cluster, Group group, List<Machine> lost) {
     RunningNode leader = cluster.findLeader(group.getGroupId());
     return leader != null
         && leader.findReplica(group.getGroupId()).voters().stream()

@@ -71,7 +71,7 @@ public final class PartitionClock {
   private boolean hasSlotTimes;
 
   /** By how much the clocks are ahead of the calendar time, which does not follow them yet. */
-  private OptionalLong unverifiedMillis = OptionalLong.empty();
+  private long unverifiedMillis;
 
   private boolean warned;
 
@@ -93,7 +93,7 @@ public final class PartitionClock {
     offsetListener = listener;
   }
 
-  public OptionalLong getUnverifiedMillis() {
+  public long getUnverifiedMillis() {
     return unverifiedMillis;
   }
 
@@ -147,11 +147,7 @@ public final class PartitionClock {
         hasSlotTimes
             && agreedMillis > expectedMillis + TOLERANCE_MILLIS
             && !hasLasted(agreedMillis);
-    if (ignoresStep) {
-      setUnverifiedMillis(agreedMillis - expectedMillis);
-    } else {
-      unverifiedMillis = OptionalLong.empty();
-    }
+    setUnverifiedMillis(ignoresStep ? agreedMillis - expectedMillis : 0);
     if (agreedMillis < expectedMillis - TOLERANCE_MILLIS) {
       counters.timeMillis = expectedMillis;
       if (agreesWithOwnClock(agreedMillis) || aheadDurationMillis > SAMPLE_LIFETIME_MILLIS) {
@@ -176,13 +172,13 @@ public final class PartitionClock {
   }
 
   private void setUnverifiedMillis(long millis) {
-    if (unverifiedMillis.isEmpty()) {
+    if (millis > 0 && unverifiedMillis == 0) {
       LOG.warn(
-          "Partition {} does not follow its voters' clocks, which differ from its time by {} ms, until they are verified. See 'tierflow status'",
+          "Partition {} does not follow its voters' clocks, which are {} ms ahead of its time, until they are verified. See 'tierflow status'",
           session.getGroupId(),
           millis);
     }
-    unverifiedMillis = OptionalLong.of(millis);
+    unverifiedMillis = millis;
   }
 
   /** A process cannot tell a pause from a jump of its clock source, so it sets each gap aside. */
@@ -275,7 +271,6 @@ public final class PartitionClock {
               ? addToOffset(sourceOffsets.getOffset(slot), differenceMillis)
               : offsets.getOffset(slot));
     }
-    uptimeOffsets.updateOffsets(counters.timeMillis, lastUptimeMillis, session);
   }
 
   private void moveCalendarBack(long agreedMillis) {
@@ -319,20 +314,15 @@ public final class PartitionClock {
       boolean isAgreed = agreed.isPresent() && claimedMillis <= measuredMillis + TOLERANCE_MILLIS;
       endDowntime(
           isAgreed ? claimedMillis : Math.min(claimedMillis, measuredMillis), expectedMillis);
-    } else if (hasSlotTimes && !isVerified(clocks, claimedMillis)) {
-      // Clocks that show no downtime may be behind, and would cancel it.
-      setUnverifiedMillis(claimedMillis - expectedMillis);
-      return false;
     } else if (claimedMillis > expectedMillis + TOLERANCE_MILLIS) {
+      long verifiedMillis = clocks.getWallClockBoundMillis(ClockTrust.CLOCK_VERIFIED);
+      if (hasSlotTimes && verifiedMillis < claimedMillis - TOLERANCE_MILLIS) {
+        setUnverifiedMillis(claimedMillis - expectedMillis);
+        return false;
+      }
       addUnmeasuredDowntime(claimedMillis, expectedMillis);
     }
     return true;
-  }
-
-  /** Whether a majority of verified clocks has reached {@code timeMillis}. */
-  private static boolean isVerified(GroupClocks clocks, long timeMillis) {
-    long verifiedMillis = clocks.getWallClockBoundMillis(ClockTrust.CLOCK_VERIFIED);
-    return verifiedMillis >= timeMillis - TOLERANCE_MILLIS;
   }
 
   /** Returns 0 if the machine of {@code reading} has rebooted since the stored time. */

@@ -80,7 +80,9 @@ final class Leader implements RoleState, Leadership {
     return sessionStarted && log.getConfigurations().isLatestCommitted();
   }
 
-  /** A leader with an unreadable store starts no session, and only a demoted replica may be intact. */
+  /**
+   * A leader with an unreadable store starts no session, and only a demoted replica may be intact.
+   */
   private boolean mustPromoteSuccessor() {
     return log.getCommitIndex() >= firstIndex
         && log.getConfigurations().isLatestCommitted()

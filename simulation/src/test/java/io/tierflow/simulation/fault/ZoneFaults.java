@@ -16,7 +16,8 @@ final class ZoneFaults {
   static void cutZonePower(FaultInjector injector) {
     for (Machine machine : pickZone(injector)) {
       machine.stop(Termination.POWER_LOSS);
-      injector.scheduleUndo("node " + machine.getNodeId() + " down", OUTAGE_DURATION, machine::start);
+      injector.scheduleUndo(
+          "node " + machine.getNodeId() + " down", OUTAGE_DURATION, machine::start);
     }
   }
 
