@@ -163,6 +163,17 @@ class ControlFlowTest extends EngineFixture {
     assertThat(client.isRunning(key)).isFalse();
   }
 
+  /** The gateway refuses a poll for such a type, so no worker could ever get the job. */
+  @Test
+  void raisesAnIncidentForABlankJobType() {
+    long key =
+        deployAndStart(
+            "{'type':' '}",
+            connectItems(START, Models.createNode("serviceTask", "work", Models.createExtensions(Models.createJobType("=type"))), END));
+
+    assertThat(client.getIncident(key).getErrorMessage()).contains("job type", "blank");
+  }
+
   @Test
   void terminateEndEventEndsOnlyItsScope() {
     String scope =

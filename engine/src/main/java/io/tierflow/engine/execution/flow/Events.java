@@ -82,17 +82,17 @@ public final class Events {
     }
   }
 
-  /** Evaluates an expression that must give a non-empty string of limited length. */
+  /** Evaluates an expression that must give a non-blank string of limited length. */
   public String evaluateName(Element element, String description, Expression expression)
       throws StepFailure {
     String name =
         StepFailure.evaluateName(
             description,
             () -> expression.evaluateString(element.getVariables(), execution.getCalendarMillis()));
-    if (name.isEmpty()) {
+    if (name.isBlank()) {
       throw new StepFailure(
           ErrorType.EXTRACT_VALUE_ERROR,
-          "Expected the %s of %s to be non-empty, but '%s' evaluated to an empty string"
+          "Expected the %s of %s to be non-blank, but '%s' evaluated to a blank string"
               .formatted(description, element.getNode(), expression.getText()));
     }
     return name;
