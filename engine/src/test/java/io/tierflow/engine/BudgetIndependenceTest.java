@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  *
  * <p>Time stands still between the periods, because a late timer delays the timers that it starts.
  */
+@Tag("slow")
 class BudgetIndependenceTest {
   private static final long FIRST_SEED = Long.getLong("models.firstSeed", 1);
   private static final int SEED_COUNT = Integer.getInteger("models.seedCount", 300);

@@ -169,7 +169,11 @@ class ControlFlowTest extends EngineFixture {
     long key =
         deployAndStart(
             "{'type':' '}",
-            connectItems(START, Models.createNode("serviceTask", "work", Models.createExtensions(Models.createJobType("=type"))), END));
+            connectItems(
+                START,
+                Models.createNode(
+                    "serviceTask", "work", Models.createExtensions(Models.createJobType("=type"))),
+                END));
 
     assertThat(client.getIncident(key).getErrorMessage()).contains("job type", "blank");
   }

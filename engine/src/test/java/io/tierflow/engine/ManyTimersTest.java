@@ -14,11 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Slots;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An instance has more overdue timers than its partition can hold as inputs. */
+@Tag("slow")
 class ManyTimersTest extends EngineFixture {
   private static final int TIMER_COUNT = 101_000;
   private static final int REMOTE_SLOT = Slots.getSlotOfCorrelationKey("remote");

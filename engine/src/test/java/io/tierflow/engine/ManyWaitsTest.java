@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bursts of waits for keys in other slots. */
+@Tag("slow")
 class ManyWaitsTest extends EngineFixture {
   @BeforeEach
   void deployProcesses() {

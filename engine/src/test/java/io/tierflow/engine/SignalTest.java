@@ -16,9 +16,11 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The order between waits and signals. The name "alert" and the key "k" are in different slots. */
+@Tag("slow")
 class SignalTest extends EngineFixture {
   private static final String TWO_CATCHES =
       connectItems(START, createCatch("first", SIGNAL), createCatch("second", SIGNAL), END);

@@ -1,10 +1,12 @@
 package io.tierflow.engine;
 
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Repeats the engine's tests with one step per transaction, which must change no result. */
+@Tag("slow")
 class TinyBudgetTest {
   @RegisterExtension
   static final BeforeEachCallback BUDGET_SETTER =

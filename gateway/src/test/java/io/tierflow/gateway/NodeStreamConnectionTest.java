@@ -18,11 +18,13 @@ import io.grpc.Metadata;
 import io.tierflow.gateway.testing.FakeJobs;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** After GOAWAY, the Node.js SDK loses its job streams at its next keepalive ping. */
 @Timeout(120)
+@Tag("slow")
 class NodeStreamConnectionTest {
   private static final String RETIREMENT_MESSAGE = "GOAWAY on the connection of a Node.js stream";
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.loadtest.fake.FakeCluster;
 import io.tierflow.loadtest.fake.FakeEngine.Defect;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class ChaosCommandTest {
   private static CommandResult runChaos(FakeCluster cluster, String arguments) {
     return CommandResult.runCommand(
