@@ -6,6 +6,7 @@
   <version>1</version>
   <description>The libraries of ShipmentWorker.java and EventIngester.java.</description>
 
+  <!-- The .mvn directory here keeps Maven from using the repository's, whose options need JDK 25. -->
   <dependencies>
     <dependency>
       <groupId>io.camunda</groupId>
