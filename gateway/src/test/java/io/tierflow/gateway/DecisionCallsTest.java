@@ -67,8 +67,10 @@ class DecisionCallsTest {
   }
 
   @Test
-  void aCheapEvaluationOvertakesCostlyOnes() throws Exception {
+  void aCheapEvaluationAndAnotherDecisionOvertakeCostlyOnes() throws Exception {
     storeVersion("count(for i in 1..n return i)");
+    storeVersion("count(for i in 1..n return i)");
+    installedCount.set(2);
     sendRequest("{\"n\": 1}").get();
     int costlyCount = 20 * Runtime.getRuntime().availableProcessors();
     List<Future<EvaluateDecisionResponse>> costly =
@@ -76,6 +78,10 @@ class DecisionCallsTest {
     fixture.waitUntil(() -> queryCount.get() > costlyCount);
 
     assertThat(sendRequest("{\"n\": 3}").get().getDecisionOutput()).isEqualTo("3");
+    EvaluateDecisionRequest firstVersion =
+        EvaluateDecisionRequest.newBuilder().setDecisionKey(11).setVariables("{\"n\": 5000}").build();
+    assertThat(GatewayGrpc.newBlockingStub(fixture.channel).evaluateDecision(firstVersion))
+        .returns("5000", EvaluateDecisionResponse::getDecisionOutput);
     assertThat(costly.stream().filter(Future::isDone).count()).isLessThan(costlyCount / 2);
     assertThat(costly.getFirst().get().getDecisionOutput()).isEqualTo("50000");
     costly.forEach(call -> call.cancel(false));

@@ -1,5 +1,6 @@
 package io.tierflow.bpmn.decision;
 
+import java.util.Objects;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.FeelSession;
 import io.tierflow.bpmn.expression.LimitExceededException;
@@ -18,8 +19,6 @@ import org.camunda.dmn.parser.ParsedDecision;
  * limited and moved to another thread exactly like that of one expression.
  */
 public final class Decision {
-  private record SessionKey(Decision decision, boolean isTraced) {}
-
   private final ParsedDecision parsed;
   private final String versionTag;
   private final List<Decision> requiredDecisions;
@@ -46,7 +45,8 @@ public final class Decision {
   }
 
   public String getName() {
-    return parsed.name();
+    // The library reads an empty attribute as null.
+    return Objects.requireNonNullElse(parsed.name(), "");
   }
 
   /** Returns the value of {@code zeebe:versionTag}, or the empty string. */
@@ -59,7 +59,18 @@ public final class Decision {
    * names the decision that failed, and quotes no variable's value.
    */
   public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    DecisionResult result = computeResult(lookup, nowMillis, false);
+    DecisionResult result;
+    try {
+      result =
+          FeelSession.runSession(
+              this,
+              collectVariableNames(lookup),
+              lookup,
+              nowMillis,
+              session -> new DecisionEvaluation(session, parsed, false).computeResult());
+    } catch (LimitExceededException e) {
+      result = createFailure(e);
+    }
     DecisionResult.Failure failure = result.failure();
     if (failure != null) {
       throw new EvaluationException(failure.message());
@@ -67,27 +78,25 @@ public final class Decision {
     return result.outputJson();
   }
 
-  /** Like {@link #evaluateJson}, with the inputs, rules and results of all evaluated decisions. */
+  /**
+   * Like {@link #evaluateJson}, with the inputs, rules and results of all evaluated decisions. It
+   * runs on the caller's thread, whatever it costs.
+   */
   public DecisionResult traceEvaluation(VariableLookup lookup, long nowMillis) {
-    return computeResult(lookup, nowMillis, true);
+    try {
+      FeelSession session = FeelSession.openSession(collectVariableNames(lookup), lookup, nowMillis);
+      return new DecisionEvaluation(session, parsed, true).computeResult();
+    } catch (LimitExceededException e) {
+      return createFailure(e);
+    }
   }
 
   ParsedDecision getParsed() {
     return parsed;
   }
 
-  private DecisionResult computeResult(VariableLookup lookup, long nowMillis, boolean isTraced) {
-    try {
-      return FeelSession.runSession(
-          new SessionKey(this, isTraced),
-          collectVariableNames(lookup),
-          lookup,
-          nowMillis,
-          session -> new DecisionEvaluation(session, parsed, isTraced).computeResult());
-    } catch (EvaluationException | LimitExceededException e) {
-      return DecisionResult.createFailure(
-          getId(), getId(), String.valueOf(e.getMessage()), List.of());
-    }
+  private DecisionResult createFailure(LimitExceededException cause) {
+    return DecisionResult.createFailure(getId(), getId(), String.valueOf(cause.getMessage()), List.of());
   }
 
   /** Storing this set for each decision would take memory quadratic in the graph's size. */

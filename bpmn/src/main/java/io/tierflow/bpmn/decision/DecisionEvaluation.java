@@ -64,7 +64,7 @@ final class DecisionEvaluation {
     this.requested = requested;
     current = requested;
     trace = isTraced ? new DecisionTrace(session) : null;
-    knowledge = new BusinessKnowledgeEvaluator(this::evaluateLogic, FeelSession.VALUE_MAPPER);
+    knowledge = new BusinessKnowledgeEvaluator(this::evaluateModelLogic, FeelSession.VALUE_MAPPER);
   }
 
   DecisionResult computeResult() {
@@ -142,6 +142,18 @@ final class DecisionEvaluation {
     return result;
   }
 
+  /** The library has just checked the arguments, whose number {@link LogicCheck} limits. */
+  private Either<Failure, Val> evaluateModelLogic(ParsedDecisionLogic logic, EvalContext context) {
+    chargeArguments(((ParsedBusinessKnowledgeModel) context.currentElement()).parameters().size());
+    return evaluateLogic(logic, context);
+  }
+
+  /** Checking a type compiles a regular expression. */
+  private void chargeArguments(int count) {
+    chargeList(session, count);
+    session.chargeOperations(count);
+  }
+
   private Either<Failure, Val> evaluateLogic(ParsedDecisionLogic logic, EvalContext context) {
     session.requireCondition(logicDepth < MAX_LOGIC_DEPTH, "its recursion or nesting is too deep");
     // A call of a function adds its arguments to the scope, which may copy that.
@@ -177,10 +189,12 @@ final class DecisionEvaluation {
         yield new InvocationEvaluator(this::evaluateValue, knowledge::eval)
             .eval(invocation, context);
       }
-      case ParsedFunctionDefinition function -> {
-        chargeList(session, function.parameters().size());
-        yield new FunctionDefinitionEvaluator(this::evaluateValue).eval(function, context);
-      }
+      case ParsedFunctionDefinition function ->
+          new FunctionDefinitionEvaluator((body, scope) -> {
+                chargeArguments(function.parameters().size());
+                return evaluateValue(body, scope);
+              })
+              .eval(function, context);
       default -> throw new IllegalArgumentException("Unexpected logic " + logic.getClass());
     };
   }

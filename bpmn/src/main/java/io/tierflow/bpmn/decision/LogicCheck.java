@@ -14,6 +14,11 @@ import org.camunda.bpm.model.dmn.impl.DmnModelConstants;
  * and collects the variables that it may read.
  */
 final class LogicCheck {
+  /** The library's work for one call is quadratic in this number, and linear in the type's length. */
+  private static final int MAX_PARAMETER_COUNT = 100;
+
+  private static final int MAX_TYPE_LENGTH = 256;
+
   private final XmlElement owner;
   private final FeelTexts texts;
   private final ModelReport report;
@@ -38,6 +43,9 @@ final class LogicCheck {
     for (XmlElement child : parent.getChildren()) {
       String type = child.getType();
       String name = position + type + " " + countsByType.merge(type, 1, Integer::sum);
+      if (child.getAttribute("typeRef").length() > MAX_TYPE_LENGTH) {
+        report.addProblem(owner, "a typeRef is longer than " + MAX_TYPE_LENGTH + " characters");
+      }
       switch (type) {
         case "text" -> checkText(child, parent.getType().equals("inputEntry"), position);
         // An invocation takes a parameter that it does not bind from the variables.
@@ -58,6 +66,9 @@ final class LogicCheck {
         }
         default -> checkChildren(child, position);
       }
+    }
+    if (countsByType.getOrDefault("formalParameter", 0) > MAX_PARAMETER_COUNT) {
+      report.addProblem(owner, "a function has more than " + MAX_PARAMETER_COUNT + " parameters");
     }
   }
 

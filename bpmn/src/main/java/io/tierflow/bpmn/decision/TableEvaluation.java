@@ -35,8 +35,6 @@ import scala.util.Right;
  * applies the hit policy to a table of only those rules.
  */
 final class TableEvaluation {
-  private static final String INPUT_VARIABLE =
-      FeelEngine.UnaryTests$.MODULE$.defaultInputVariable();
   private static final int MAX_NAMED_RULE_COUNT = 10;
   private static final int OUTPUT_VALUE_CHARACTERS_PER_OPERATION = 4;
 
@@ -67,7 +65,7 @@ final class TableEvaluation {
         return result;
       }
       inputValues.add(value.value());
-      columnScopes.add(scope.updated(INPUT_VARIABLE, session.prepareOperand(value.value())));
+      columnScopes.add(scope.updated(FeelSession.INPUT_VARIABLE, session.prepareOperand(value.value())));
     }
     // As in the library, a rule behind the first hit can still fail the table.
     int index = 0;
@@ -117,7 +115,9 @@ final class TableEvaluation {
         new DecisionTableEvaluator((expression, scope) -> {
           Either<Failure, Val> result =
               DecisionEvaluation.evaluateValue(session, expression, scope);
-          result.foreach(outputValues::add);
+          if (result instanceof Right<Failure, Val> value) {
+            addOutput(value.value());
+          }
           return result;
         });
     Either<Failure, Val> result =
@@ -132,6 +132,15 @@ final class TableEvaluation {
     return result instanceof Left<Failure, Val> failure && !matches.isEmpty()
         ? new Left<>(new Failure(describeMatches() + ": " + failure.value().message()))
         : result;
+  }
+
+  /** These two policies compare several matches, and print them if they fail. */
+  private void addOutput(Val value) {
+    outputValues.add(value);
+    if (matches.size() > 1
+        && (table.hitPolicy() == HitPolicy.UNIQUE || table.hitPolicy() == HitPolicy.ANY)) {
+      session.chargeEntries(value);
+    }
   }
 
   private void chargeHitPolicy() {

@@ -1,5 +1,6 @@
 package io.tierflow.bpmn.expression;
 
+import org.camunda.feel.FeelEngine;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,9 @@ import scala.collection.immutable.Map;
 public final class FeelSession {
   /** Converts what a library puts among the variables. */
   public static final ValueMapper VALUE_MAPPER = FeelJson.VALUE_MAPPER;
+
+  /** Holds the value that a unary test is about. */
+  public static final String INPUT_VARIABLE = FeelEngine.UnaryTests$.MODULE$.defaultInputVariable();
 
   private final List<JsonVariable> variables;
   private final CostMeter meter;
@@ -58,6 +62,12 @@ public final class FeelSession {
         bounded -> body.apply(new FeelSession(variables, bounded, nowMillis));
     return TrialEvaluation.evaluateOrDetach(
         lookup, trial, () -> new TrialEvaluation.Snapshot<>(key, variables, trial));
+  }
+
+  /** Returns a session that stays on the caller's thread, whatever it costs. */
+  public static FeelSession openSession(
+      Collection<String> variableNames, VariableLookup lookup, long nowMillis) {
+    return new FeelSession(FeelEvaluation.fetchVariables(variableNames, lookup), lookup, nowMillis);
   }
 
   /** Returns the defined ones of the session's variables, as {@link Val}s. */
@@ -98,6 +108,11 @@ public final class FeelSession {
 
   public void chargeTraversal(Val value) {
     meter.chargeCost(meter.measureSize(value));
+  }
+
+  /** Charges for comparing or printing the entries of each context in {@code value}. */
+  public void chargeEntries(Val value) {
+    FunctionCosts.chargeEntries(meter, value);
   }
 
   /** Charges for {@code count} operations that each take as long as one of FEEL. */

@@ -1,5 +1,13 @@
 package io.tierflow.bpmn.expression;
 
+import org.camunda.feel.syntaxtree.InputEqualTo;
+import org.camunda.feel.syntaxtree.InputLessThan;
+import org.camunda.feel.syntaxtree.InputLessOrEqual;
+import org.camunda.feel.syntaxtree.InputGreaterThan;
+import org.camunda.feel.syntaxtree.InputGreaterOrEqual;
+import org.camunda.feel.syntaxtree.InputInRange;
+import org.camunda.feel.syntaxtree.ValFatalError;
+import org.camunda.feel.syntaxtree.ValBoolean;
 import java.util.List;
 import org.camunda.feel.context.Context;
 import org.camunda.feel.impl.interpreter.EvalContext;
@@ -42,6 +50,8 @@ final class MeteredInterpreter extends FeelInterpreter {
 
   /** Per operand. A power takes up to 60 multiplications. */
   private static final int POWER_COST = 200;
+
+  private static final String INPUT_SYMBOL = "?";
 
   private final CostMeter meter;
   private final ResultPrecision precision;
@@ -86,6 +96,9 @@ final class MeteredInterpreter extends FeelInterpreter {
       combinationCount = savedCombinationCount;
     }
     chargeOperand(expression, result);
+    if (isTestOperand(result, context)) {
+      chargeTestInput(context.variable(FeelSession.INPUT_VARIABLE));
+    }
     if (result instanceof ValNumber number) {
       precision.addResult(expression, number);
     }
@@ -94,6 +107,37 @@ final class MeteredInterpreter extends FeelInterpreter {
       return FeelJson.unifyContexts(result);
     }
     return result;
+  }
+
+  /** Returns whether {@link #parent} is a unary test that compares its input with the value. */
+  private boolean isTestOperand(Val value, EvalContext context) {
+    return switch (parent) {
+      // A test that reads "?" first fails without it, and then runs again instead of comparing.
+      case UnaryTestExpression _ ->
+          !(value instanceof ValFatalError)
+              && !(value instanceof ValBoolean
+                  && context.variableProvider().getVariable(INPUT_SYMBOL).isDefined());
+      case InputEqualTo _,
+          InputLessThan _,
+          InputLessOrEqual _,
+          InputGreaterThan _,
+          InputGreaterOrEqual _,
+          InputInRange _ ->
+          true;
+      case null, default -> false;
+    };
+  }
+
+  /** The input is no operand, but a test compares all of it, or prints it if the types differ. */
+  private void chargeTestInput(Val input) {
+    if (isContainer(input)) {
+      meter.chargeCost(meter.measureSize(input));
+      FunctionCosts.chargeEntries(meter, input);
+    }
+  }
+
+  private static boolean isContainer(Val value) {
+    return value instanceof ValContext || value instanceof ValList;
   }
 
   /** A variable's objects are comparable already, so only computed ones are copied. */
@@ -177,8 +221,7 @@ final class MeteredInterpreter extends FeelInterpreter {
       case Comparison _ -> {
         meter.chargeCost(size);
         // A container is compared entry by entry only with another container.
-        if ((value instanceof ValContext || value instanceof ValList)
-            && ++containerOperandCount > 1) {
+        if (isContainer(value) && ++containerOperandCount > 1) {
           FunctionCosts.chargeEntries(meter, value);
         }
       }

@@ -1,5 +1,6 @@
 package io.tierflow.bpmn.decision;
 
+import static java.util.stream.Collectors.joining;
 import static io.tierflow.bpmn.decision.Decisions.compileDocument;
 import static io.tierflow.bpmn.decision.Decisions.createDecision;
 import static io.tierflow.bpmn.decision.Decisions.createDocument;
@@ -183,6 +184,21 @@ class DecisionTest {
     assertThatThrownBy(() -> decision.evaluateJson(createLookup("{\"x\": 1}"), 0))
         .isInstanceOf(EvaluationException.class)
         .hasMessageContainingAll("Decision 'd' failed", limit);
+  }
+
+  @Test
+  void aTestOfOnePropertyIsNotChargedForTheWholeInput() throws Exception {
+    List<String> rules =
+        IntStream.range(0, 2_000).mapToObj(index -> "?.k1 = " + index + "|" + index).toList();
+    String entries =
+        IntStream.range(0, 200).mapToObj(index -> "\"k" + index + "\": 7").collect(joining(","));
+    Decision decision =
+        compileDocument(createDocument(createDecision("d", createTable("", List.of("a"), OUTPUT, rules))))
+            .getDecision("d");
+
+    assertThat(decision.evaluateJson(createLookup("{\"a\": {" + entries + "}}"), 0))
+        .asString(UTF_8)
+        .isEqualTo("7");
   }
 
   @Test

@@ -67,6 +67,11 @@ class DmnCompilerTest {
   }
 
   @Test
+  void aNameMayBeEmpty() throws Exception {
+    assertThat(compileDocument(GRAPH.replace("Name of a", "")).getDecision("a").getName()).isEmpty();
+  }
+
+  @Test
   void listsEveryProblemWithItsPosition() {
     String table =
         createTable(
@@ -96,6 +101,10 @@ class DmnCompilerTest {
         Arguments.of(
             createDecision("a", ONE, "b") + createDecision("b", ONE, "a"), "requires itself"),
         Arguments.of(createModel("model", "x", ONE, "model"), "requires itself"),
+        Arguments.of(
+            createModel("model", "x'/><formalParameter name='x".repeat(100), ONE),
+            "more than 100 parameters"),
+        Arguments.of(createModel("model", "x' typeRef='" + "t".repeat(257), ONE), "a typeRef is longer"),
         Arguments.of(
             joinElements(101, index -> createDecision("d" + index, ONE, "d" + (index + 1)))
                 + createDecision("d101", ONE),

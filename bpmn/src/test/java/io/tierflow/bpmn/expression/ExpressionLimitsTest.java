@@ -41,6 +41,9 @@ class ExpressionLimitsTest {
         Arguments.of("{c: " + WIDE_CONTEXT + ", r: for i in 1..9000 return c.k5}.r", "cost"),
         Arguments.of(
             "{c: " + WIDE_CONTEXT + ", r: for i in 1..9000 return count([c][k5 = 0])}.r", "cost"),
+        Arguments.of(WIDE_CONTEXT + " in (" + "{a: 1}, ".repeat(200) + "{a: 2})", "cost"),
+        Arguments.of(WIDE_CONTEXT + " in (" + "1, ".repeat(50) + "2)", "cost"),
+        Arguments.of(WIDE_CONTEXT + " in (" + "< 1, ".repeat(50) + "2)", "cost"),
         Arguments.of("for i in 1..15000 return 1.0001 ** 999999", "cost"),
         Arguments.of("10 ** 999999999", "exponent"),
         Arguments.of("decimal(1, 999999999)", "scale"),

@@ -1,5 +1,7 @@
 package io.tierflow.gateway.deployment;
 
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -34,23 +36,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates decisions for clients, on the node that received the call. An evaluation that proves
- * costly starts again on other threads, so that it delays no cheap one. Nothing is stored.
+ * costly starts again on other threads, so that it delays no cheap one, and decisions take
+ * turns there. Nothing is stored.
  */
 public final class DecisionCalls {
   private static final int CORES_PER_THREAD = 4;
   private static final long IDLE_THREAD_SECONDS = 10;
 
-  /** Ends the first attempt of an evaluation. */
-  private static final class CostlyEvaluation extends RuntimeException {
-    CostlyEvaluation() {
-      super(null, null, false, false);
-    }
-  }
-
   private final ResourceReads reads;
   private final ProcessCache processCache;
   private final Executor cheapPool = createPool("decision-");
-  private final Executor costlyPool = createPool("costly-decision-");
+  private final RoundRobinQueue costlyQueue = new RoundRobinQueue(createPool("costly-decision-"));
 
   /** The other half stays available to cheap evaluations and forms. */
   private final Semaphore freeCostlyBytes = new Semaphore(ResourceReads.MAX_PENDING_BYTES / 2);
@@ -132,9 +128,11 @@ public final class DecisionCalls {
             });
         return;
       }
-      try {
-        sendResult(read, definition, compiled, true);
-      } catch (CostlyEvaluation e) {
+      RequestVariables trial = new RequestVariables(variables, Expression.MAX_TRIAL_COST);
+      DecisionResult result = computeResult(read, definition, compiled, trial);
+      if (trial.remainingCost >= 0) {
+        sendResult(read, definition, result);
+      } else {
         repeatCostly(read, definition);
       }
     }
@@ -147,11 +145,14 @@ public final class DecisionCalls {
       }
       read.continueOn(
           task ->
-              costlyPool.execute(() -> {
+              costlyQueue.submitTask(definition.getKey(), () -> {
                 freeCostlyBytes.release(read.sizeBytes);
                 task.run();
               }),
-          _ -> sendResult(read, definition, loadResource(definition), false));
+          _ -> {
+            RequestVariables lookup = new RequestVariables(variables, Long.MAX_VALUE);
+            sendResult(read, definition, computeResult(read, definition, loadResource(definition), lookup));
+          });
     }
 
     private DeployedDefinition findDefinition(long sequence) throws ReadFailure {
@@ -171,14 +172,13 @@ public final class DecisionCalls {
       return definition;
     }
 
-    private void sendResult(
-        Read read, DeployedDefinition definition, CompiledDecisions compiled, boolean isTrial) {
+    private static DecisionResult computeResult(
+        Read read, DeployedDefinition definition, CompiledDecisions compiled, VariableLookup lookup) {
       compiled.markUsed();
-      DecisionResult result =
-          compiled
-              .getGraph()
-              .getDecision(definition.getId())
-              .traceEvaluation(new RequestVariables(variables, isTrial), read.nowMillis);
+      return compiled.getGraph().getDecision(definition.getId()).traceEvaluation(lookup, read.nowMillis);
+    }
+
+    private void sendResult(Read read, DeployedDefinition definition, DecisionResult result) {
       EvaluateDecisionResponse response = DecisionResponses.describeEvaluation(definition, result);
       read.sendReply(response.getSerializedSize(), () -> callback.accept(response));
     }
@@ -203,10 +203,12 @@ public final class DecisionCalls {
 
   private static final class RequestVariables implements VariableLookup {
     private final Map<String, byte[]> valuesByName = new HashMap<>();
-    private final boolean isTrial;
 
-    RequestVariables(ByteString document, boolean isTrial) {
-      this.isTrial = isTrial;
+    /** Negative once the evaluation has been aborted. */
+    long remainingCost;
+
+    RequestVariables(ByteString document, long maxCost) {
+      remainingCost = maxCost;
       JsonDocuments.splitValidObject(document.toByteArray())
           .forEach(variable -> valuesByName.put(variable.name(), variable.value()));
     }
@@ -217,11 +219,11 @@ public final class DecisionCalls {
     }
 
     @Override
-    public DetachedEvaluation.Result runDetached(DetachedEvaluation evaluation) {
-      if (isTrial) {
-        throw new CostlyEvaluation();
+    public void chargeCost(long cost) {
+      remainingCost -= cost;
+      if (remainingCost < 0) {
+        throw new LimitExceededException("it is too costly for this thread");
       }
-      return VariableLookup.super.runDetached(evaluation);
     }
   }
 }
