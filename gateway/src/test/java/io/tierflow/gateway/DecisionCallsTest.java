@@ -79,7 +79,10 @@ class DecisionCallsTest {
 
     assertThat(sendRequest("{\"n\": 3}").get().getDecisionOutput()).isEqualTo("3");
     EvaluateDecisionRequest firstVersion =
-        EvaluateDecisionRequest.newBuilder().setDecisionKey(11).setVariables("{\"n\": 5000}").build();
+        EvaluateDecisionRequest.newBuilder()
+            .setDecisionKey(11)
+            .setVariables("{\"n\": 5000}")
+            .build();
     assertThat(GatewayGrpc.newBlockingStub(fixture.channel).evaluateDecision(firstVersion))
         .returns("5000", EvaluateDecisionResponse::getDecisionOutput);
     assertThat(costly.stream().filter(Future::isDone).count()).isLessThan(costlyCount / 2);

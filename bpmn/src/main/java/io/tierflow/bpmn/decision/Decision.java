@@ -1,6 +1,5 @@
 package io.tierflow.bpmn.decision;
 
-import java.util.Objects;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.FeelSession;
 import io.tierflow.bpmn.expression.LimitExceededException;
@@ -9,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -84,7 +84,8 @@ public final class Decision {
    */
   public DecisionResult traceEvaluation(VariableLookup lookup, long nowMillis) {
     try {
-      FeelSession session = FeelSession.openSession(collectVariableNames(lookup), lookup, nowMillis);
+      FeelSession session =
+          FeelSession.openSession(collectVariableNames(lookup), lookup, nowMillis);
       return new DecisionEvaluation(session, parsed, true).computeResult();
     } catch (LimitExceededException e) {
       return createFailure(e);
@@ -96,7 +97,8 @@ public final class Decision {
   }
 
   private DecisionResult createFailure(LimitExceededException cause) {
-    return DecisionResult.createFailure(getId(), getId(), String.valueOf(cause.getMessage()), List.of());
+    return DecisionResult.createFailure(
+        getId(), getId(), String.valueOf(cause.getMessage()), List.of());
   }
 
   /** Storing this set for each decision would take memory quadratic in the graph's size. */

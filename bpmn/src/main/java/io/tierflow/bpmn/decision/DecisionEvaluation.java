@@ -190,10 +190,11 @@ final class DecisionEvaluation {
             .eval(invocation, context);
       }
       case ParsedFunctionDefinition function ->
-          new FunctionDefinitionEvaluator((body, scope) -> {
-                chargeArguments(function.parameters().size());
-                return evaluateValue(body, scope);
-              })
+          new FunctionDefinitionEvaluator(
+                  (body, scope) -> {
+                    chargeArguments(function.parameters().size());
+                    return evaluateValue(body, scope);
+                  })
               .eval(function, context);
       default -> throw new IllegalArgumentException("Unexpected logic " + logic.getClass());
     };

@@ -14,7 +14,9 @@ import org.camunda.bpm.model.dmn.impl.DmnModelConstants;
  * and collects the variables that it may read.
  */
 final class LogicCheck {
-  /** The library's work for one call is quadratic in this number, and linear in the type's length. */
+  /**
+   * The library's work for one call is quadratic in this number, and linear in the type's length.
+   */
   private static final int MAX_PARAMETER_COUNT = 100;
 
   private static final int MAX_TYPE_LENGTH = 256;

@@ -16,7 +16,6 @@ import org.camunda.dmn.parser.ParsedExpression;
 import org.camunda.dmn.parser.ParsedInput;
 import org.camunda.dmn.parser.ParsedOutput;
 import org.camunda.dmn.parser.ParsedRule;
-import org.camunda.feel.FeelEngine;
 import org.camunda.feel.syntaxtree.Val;
 import org.camunda.feel.syntaxtree.ValBoolean;
 import org.camunda.feel.syntaxtree.ValNull$;
@@ -65,7 +64,8 @@ final class TableEvaluation {
         return result;
       }
       inputValues.add(value.value());
-      columnScopes.add(scope.updated(FeelSession.INPUT_VARIABLE, session.prepareOperand(value.value())));
+      columnScopes.add(
+          scope.updated(FeelSession.INPUT_VARIABLE, session.prepareOperand(value.value())));
     }
     // As in the library, a rule behind the first hit can still fail the table.
     int index = 0;

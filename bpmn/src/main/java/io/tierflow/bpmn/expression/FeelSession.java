@@ -1,12 +1,12 @@
 package io.tierflow.bpmn.expression;
 
-import org.camunda.feel.FeelEngine;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import org.camunda.feel.FeelEngine;
 import org.camunda.feel.context.FunctionProvider;
 import org.camunda.feel.context.VariableProvider;
 import org.camunda.feel.impl.interpreter.EvalContext;

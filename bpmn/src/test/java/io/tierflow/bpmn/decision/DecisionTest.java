@@ -1,6 +1,5 @@
 package io.tierflow.bpmn.decision;
 
-import static java.util.stream.Collectors.joining;
 import static io.tierflow.bpmn.decision.Decisions.compileDocument;
 import static io.tierflow.bpmn.decision.Decisions.createDecision;
 import static io.tierflow.bpmn.decision.Decisions.createDocument;
@@ -9,6 +8,7 @@ import static io.tierflow.bpmn.decision.Decisions.createLookup;
 import static io.tierflow.bpmn.decision.Decisions.createModel;
 import static io.tierflow.bpmn.decision.Decisions.createTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,7 +193,8 @@ class DecisionTest {
     String entries =
         IntStream.range(0, 200).mapToObj(index -> "\"k" + index + "\": 7").collect(joining(","));
     Decision decision =
-        compileDocument(createDocument(createDecision("d", createTable("", List.of("a"), OUTPUT, rules))))
+        compileDocument(
+                createDocument(createDecision("d", createTable("", List.of("a"), OUTPUT, rules))))
             .getDecision("d");
 
     assertThat(decision.evaluateJson(createLookup("{\"a\": {" + entries + "}}"), 0))

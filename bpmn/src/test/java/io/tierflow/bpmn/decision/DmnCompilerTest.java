@@ -68,7 +68,8 @@ class DmnCompilerTest {
 
   @Test
   void aNameMayBeEmpty() throws Exception {
-    assertThat(compileDocument(GRAPH.replace("Name of a", "")).getDecision("a").getName()).isEmpty();
+    assertThat(compileDocument(GRAPH.replace("Name of a", "")).getDecision("a").getName())
+        .isEmpty();
   }
 
   @Test
@@ -104,7 +105,8 @@ class DmnCompilerTest {
         Arguments.of(
             createModel("model", "x'/><formalParameter name='x".repeat(100), ONE),
             "more than 100 parameters"),
-        Arguments.of(createModel("model", "x' typeRef='" + "t".repeat(257), ONE), "a typeRef is longer"),
+        Arguments.of(
+            createModel("model", "x' typeRef='" + "t".repeat(257), ONE), "a typeRef is longer"),
         Arguments.of(
             joinElements(101, index -> createDecision("d" + index, ONE, "d" + (index + 1)))
                 + createDecision("d101", ONE),

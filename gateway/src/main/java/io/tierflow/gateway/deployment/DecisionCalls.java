@@ -1,7 +1,5 @@
 package io.tierflow.gateway.deployment;
 
-import io.tierflow.bpmn.expression.Expression;
-import io.tierflow.bpmn.expression.LimitExceededException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -11,7 +9,8 @@ import io.tierflow.bpmn.CompiledDecisions;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.decision.DecisionResult;
-import io.tierflow.bpmn.expression.DetachedEvaluation;
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.gateway.api.CallOptions;
@@ -36,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates decisions for clients, on the node that received the call. An evaluation that proves
- * costly starts again on other threads, so that it delays no cheap one, and decisions take
- * turns there. Nothing is stored.
+ * costly starts again on other threads, so that it delays no cheap one, and decisions take turns
+ * there. Nothing is stored.
  */
 public final class DecisionCalls {
   private static final int CORES_PER_THREAD = 4;
@@ -145,13 +144,18 @@ public final class DecisionCalls {
       }
       read.continueOn(
           task ->
-              costlyQueue.submitTask(definition.getKey(), () -> {
-                freeCostlyBytes.release(read.sizeBytes);
-                task.run();
-              }),
+              costlyQueue.submitTask(
+                  definition.getKey(),
+                  () -> {
+                    freeCostlyBytes.release(read.sizeBytes);
+                    task.run();
+                  }),
           _ -> {
             RequestVariables lookup = new RequestVariables(variables, Long.MAX_VALUE);
-            sendResult(read, definition, computeResult(read, definition, loadResource(definition), lookup));
+            sendResult(
+                read,
+                definition,
+                computeResult(read, definition, loadResource(definition), lookup));
           });
     }
 
@@ -173,9 +177,15 @@ public final class DecisionCalls {
     }
 
     private static DecisionResult computeResult(
-        Read read, DeployedDefinition definition, CompiledDecisions compiled, VariableLookup lookup) {
+        Read read,
+        DeployedDefinition definition,
+        CompiledDecisions compiled,
+        VariableLookup lookup) {
       compiled.markUsed();
-      return compiled.getGraph().getDecision(definition.getId()).traceEvaluation(lookup, read.nowMillis);
+      return compiled
+          .getGraph()
+          .getDecision(definition.getId())
+          .traceEvaluation(lookup, read.nowMillis);
     }
 
     private void sendResult(Read read, DeployedDefinition definition, DecisionResult result) {

@@ -27,9 +27,14 @@ class ExampleJdkTest {
   void theSourcesCompileForJava17() {
     for (String name : List.of("ShipmentWorker.java", "EventIngester.java")) {
       String[] arguments = {
-        "--release", "17", "-proc:none", "-nowarn",
-        "-cp", System.getProperty("java.class.path"),
-        "-d", directory.toString(),
+        "--release",
+        "17",
+        "-proc:none",
+        "-nowarn",
+        "-cp",
+        System.getProperty("java.class.path"),
+        "-d",
+        directory.toString(),
         EXAMPLE.resolve(name).toString()
       };
       assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
@@ -43,12 +48,12 @@ class ExampleJdkTest {
     try (Stream<Path> paths = Files.list(JDK_DIRECTORY)) {
       jdk =
           paths
-              .filter(path -> path.toString().contains("-17-") && Files.exists(path.resolve("bin/java")))
+              .filter(path ->
+                  path.toString().contains("-17-") && Files.exists(path.resolve("bin/java")))
               .findFirst();
     }
     assumeTrue(jdk.isPresent());
-    List<String> command =
-        List.of("env", "-C", EXAMPLE.toString(), "mvn", "--version");
+    List<String> command = List.of("env", "-C", EXAMPLE.toString(), "mvn", "--version");
 
     try (ChildProcess maven =
         ChildProcess.start(directory, Map.of("JAVA_HOME", jdk.get().toString()), command)) {
