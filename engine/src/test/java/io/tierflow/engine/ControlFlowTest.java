@@ -176,6 +176,9 @@ class ControlFlowTest extends EngineFixture {
                 END));
 
     assertThat(client.getIncident(key).getErrorMessage()).contains("job type", "blank");
+    client.setVariables(key, "{'type':'fixed'}");
+    client.resolveIncident(client.getIncident(key).getIncidentKey());
+    client.completeJob("fixed", "");
   }
 
   @Test
