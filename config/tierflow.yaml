@@ -32,6 +32,9 @@
 # Create a cluster without 'tierflow cluster init' if all initial members are empty. Only for tests and throwaway clusters. Its variable is TIERFLOW_AUTO_INIT. (true|false)
 #auto-init: false
 
+# A one-node cluster starts unattended after a reboot, and refuses 'node add' for good. (true|false)
+#standalone: false
+
 # The certificates and tokens from 'tierflow certificates'. Turns TLS on for all ports. (DIR)
 #security-dir:
 

@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.InitClusterResponse;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.ArgGroup;
@@ -28,6 +29,12 @@ final class ClusterCommand {
 
   /** The statements of {@code confirm}, of which it needs at least one. */
   static final class Statements {
+    @Option(
+        names = "--disks",
+        description =
+            "No disk whose replicas await admission is an old copy. " + DiskConfirmation.RISK)
+    boolean confirmsDisks;
+
     @Option(
         names = "--time",
         description =
@@ -62,9 +69,23 @@ final class ClusterCommand {
                     .commandLine()
                     .getOut()
                     .println("Node %d trusts its clock, which shows %s".formatted(nodeId, time)));
+      }
+      if (statements.confirmsDisks) {
+        confirmDisks(client, command.commandLine().getOut());
+      }
+      if (statements.confirmsTime) {
         awaitVerifiedTime(client);
       }
     }
+  }
+
+  private static void confirmDisks(AdminClient client, PrintWriter output) {
+    List<Integer> nodeIds = DiskConfirmation.confirmWaitingDisks(client);
+    output.println(
+        nodeIds.isEmpty()
+            ? "No replica awaits admission, so no disk was confirmed"
+            : "The waiting replicas of nodes %s trust their disks. If one was restored from a copy, acknowledged data can be lost"
+                .formatted(nodeIds));
   }
 
   /** Returns the confirmed time by node id. */

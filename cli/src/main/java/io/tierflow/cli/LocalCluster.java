@@ -221,6 +221,12 @@ public final class LocalCluster {
             ? ClusterCommand.requestCreation(client).getObstacle()
             : "a node has not joined the cluster";
       }
+      boolean isOnlyNode = getNodes().size() == 1 && view.getMetadata().getMembersCount() == 1;
+      if (isOnlyNode && DiskConfirmation.hasWaitingReplica(view)) {
+        // A node that was added later would have a directory here.
+        DiskConfirmation.confirmWaitingDisks(client);
+        return "the disk is not confirmed";
+      }
       if (ClusterCommand.hasUnverifiedTime(view)) {
         // The nodes share the clock of the user who starts them.
         ClusterCommand.confirmTime(client);

@@ -228,16 +228,23 @@ final class NodeCommand {
   @Command(
       name = "confirm-disk",
       description =
-          "States that a restarted node's disk is not an old copy, so that its replicas vote while another voter is down. A false statement can lose acknowledged data.")
+          "States that a restarted node's disk is not an old copy, so that its replicas vote while another voter is down. 'cluster confirm --disks' does so for all waiting nodes.")
   void confirmDisk(
       @Option(names = "--id", paramLabel = "N", required = true, description = "The node's id.")
           int nodeId,
+      @Option(names = "--risk-data-loss", description = "Required. " + DiskConfirmation.RISK)
+          boolean risksDataLoss,
       @Option(
               names = "--accept-data-loss",
               description =
-                  "Continue although the disk is known to be old or empty. A partition whose only replica is lost starts again without its data.")
+                  "Instead of --risk-data-loss: continue although the disk is known to be old or empty. A partition whose only replica is lost starts again without its data.")
           boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
+    if (!risksDataLoss && !acceptsDataLoss) {
+      throw new CommandException(
+          "No node can verify this statement. %s To confirm the disk anyway, add --risk-data-loss"
+              .formatted(DiskConfirmation.RISK));
+    }
     try (AdminClient client = connection.openClient()) {
       AdminClient.Answer<ClusterView> answer =
           client.queryMember(ClusterViewRequest.getDefaultInstance());
@@ -245,20 +252,12 @@ final class NodeCommand {
       Member member = requireMember(view, nodeId);
       // The only member has answered itself, possibly through a forwarded port.
       boolean isOnlyMember = view.getMetadata().getMembersCount() == 1;
-      AdminClient.requireSuccess(
-          client.callNode(
-              isOnlyMember ? answer.address() : getGrpcAddress(view, member),
-              AdminService.CONFIRM_DISK,
-              ConfirmDiskRequest.newBuilder()
-                  .setNodeId(nodeId)
-                  .setAcceptsDataLoss(acceptsDataLoss)
-                  .build(),
-              CONFIRM_TIMEOUT_MILLIS));
+      DiskConfirmation.confirmDisk(
+          client,
+          isOnlyMember ? answer.address() : getGrpcAddress(view, member),
+          ConfirmDiskRequest.newBuilder().setNodeId(nodeId).setAcceptsDataLoss(acceptsDataLoss));
     }
-    command
-        .commandLine()
-        .getOut()
-        .println("Node " + nodeId + " trusts its disk until its next restart");
+    command.commandLine().getOut().println("Node " + nodeId + " trusts its disk");
   }
 
   private static void requireMajorities(ClusterView view, List<Integer> groupIds, int lostNodeId) {

@@ -15,7 +15,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.MetadataConfirmation;
-import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ public final class ControlPlane {
   private final DeploymentSender deploymentSender;
   private final HistoryFilter historyFilter;
   private final MetadataFreshnessCheck metadataFreshnessCheck;
-  private final DiskOrigin origin;
+  private final FreshnessToken token;
   private @Nullable LeaderLifecycle lifecycle;
   private long lastUpdateTerm;
 
@@ -54,29 +54,27 @@ public final class ControlPlane {
   public ControlPlane(
       LoopContext context,
       ControlSettings settings,
-      FileStore metadataFiles,
-      long diskId,
-      DiskOrigin origin,
+      ControlDisk disk,
       Consumer<Metadata> listener,
       Consumer<Metadata> routingListener,
       Consumer<MetadataConfirmation> evidenceListener) {
-    this.origin = origin;
+    token = disk.token();
     this.settings = settings;
     this.listener = listener;
     this.routingListener = routingListener;
     Member localMember =
         settings.localMember().toBuilder()
             .setNodeId(context.nodeId())
-            .setDiskId(diskId)
+            .setDiskId(disk.diskId())
             .setMembersChecksum(AddressCheck.computeChecksum(settings.initialMembers()))
             .build();
     channel = new ControlChannel(context, settings);
     copy =
         new MetadataCopy(
             channel,
-            metadataFiles,
+            disk.metadataFiles(),
             localMember.getFeatureLevels(),
-            origin.hasQuarantinedDisk(),
+            disk.hasQuarantinedDisk(),
             this::onMetadataPublished);
     bootstrap = new ClusterBootstrap(channel, copy, settings, localMember);
     addressCheck = new AddressCheck(channel, bootstrap, settings, localMember);
@@ -86,14 +84,7 @@ public final class ControlPlane {
     historyFilter = new HistoryFilter(channel, copy, bootstrap);
     metadataFreshnessCheck =
         new MetadataFreshnessCheck(
-            channel,
-            copy,
-            bootstrap,
-            calls,
-            localMember,
-            settings,
-            origin.isCopy(),
-            evidenceListener);
+            channel, copy, bootstrap, calls, localMember, settings, token, evidenceListener);
   }
 
   /**
@@ -106,6 +97,9 @@ public final class ControlPlane {
     settings.initialMembers().forEach(channel::setPeerAddress);
     copy.loadFiles(() -> {
       bootstrap.checkReplicationFactor();
+      if (!copy.isInitialized()) {
+        token.markMetadataCurrent();
+      }
       if (channel.getClusterId() == 0 || addressCheck.checkMetadata(copy.getNewest())) {
         onReplicasAllowed.run();
       }
@@ -134,7 +128,7 @@ public final class ControlPlane {
       dispatchMessage(fromNodeId, message);
     }
     if (message.hasProbeReply() && bootstrap.isOwnNonce(message.getProbeReply().getNonce())) {
-      metadataFreshnessCheck.onProbeReply(fromNodeId, message.getClusterId() != 0);
+      metadataFreshnessCheck.onProbeReply(fromNodeId);
     }
   }
 
@@ -170,9 +164,11 @@ public final class ControlPlane {
     copy.getNewest().getMembersList().forEach(member -> bootstrap.sendProbe(member.getNodeId()));
   }
 
-  /** Whether the record names another disk, or a process of this one that its files do not know. */
+  /**
+   * Whether the token or the record knows a later state of the disk, or the record another disk.
+   */
   public boolean isDiskOutdated() {
-    return heartbeats.isDiskOutdated();
+    return token.isDiskOutdated() || heartbeats.isDiskOutdated();
   }
 
   /** Whether this node cannot store the metadata, so that the control leader counts it as down. */
@@ -183,7 +179,12 @@ public final class ControlPlane {
   /** All replicas have caught up, so from now on only a disk that knows this process is current. */
   public void acceptDisk() {
     heartbeats.reportProcess();
-    channel.context.backgroundPool().execute(origin.acceptCopy());
+    token.markDiskCaughtUp();
+  }
+
+  /** An operator asserts that the disk is not an old copy. */
+  public void confirmDisk() {
+    token.markMetadataCurrent();
   }
 
   /** Ignores hints for other groups than the control group. */

@@ -85,6 +85,16 @@ public record ControlSettings(
     return copyWith(copy -> copy.member = localMember.toBuilder().setFeatureLevels(levels).build());
   }
 
+  /** See {@link Member#getIsStandalone}. */
+  public ControlSettings withStandalone(boolean isStandalone) {
+    if (isStandalone && initialMembers.size() > 1) {
+      throw new IllegalArgumentException(
+          "standalone requires one node in members, but there are " + initialMembers.size());
+    }
+    return copyWith(
+        copy -> copy.member = localMember.toBuilder().setIsStandalone(isStandalone).build());
+  }
+
   public ControlSettings withInitialPartitions(int partitionCount, int replicationFactor) {
     return copyWith(copy -> {
       copy.partitionCount = partitionCount;

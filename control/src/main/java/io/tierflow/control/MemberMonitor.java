@@ -77,6 +77,9 @@ final class MemberMonitor {
         heartbeat.getMember().toBuilder()
             .setProcessId((keepsProcessId ? member : heartbeat.getMember()).getProcessId())
             .setNodeId(nodeId)
+            .setIsStandalone(
+                member.getIsStandalone()
+                    || (heartbeat.getMember().getIsStandalone() && state.getMembers().size() == 1))
             .setState(member.getState())
             .setIntent(member.getIntent())
             .setDowntimeMillis(member.getDowntimeMillis())

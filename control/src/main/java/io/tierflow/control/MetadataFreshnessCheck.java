@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.MetadataConfirmation;
+import io.tierflow.runtime.FreshnessToken;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
 /**
  * Finds out, once per process, that the node's copy of the metadata is current. A group's only
  * replica has no voter to ask, and waits for this. The only control replica has no quorum to ask
- * either, so it waits for the copies of all other members.
+ * either, so it waits for the copies of all other members. The only member cannot know whether the
+ * cluster has grown since, so it needs its freshness token, an operator or a standalone cluster.
  */
 final class MetadataFreshnessCheck {
   private static final long CALL_TIMEOUT_MILLIS = 5_000;
@@ -26,13 +28,11 @@ final class MetadataFreshnessCheck {
   private final ClusterBootstrap bootstrap;
   private final CallClient calls;
   private final Member localMember;
+  private final FreshnessToken token;
   private final List<Integer> seedIds;
   private final Consumer<MetadataConfirmation> listener;
   private final Set<Integer> answeredIds = new HashSet<>();
   private MetadataConfirmation evidence = MetadataConfirmation.NONE;
-
-  /** A copy of a one-node cluster cannot know whether that cluster has grown since. */
-  private boolean needsInitializedPeer;
 
   private boolean isCalling;
   private long nextProbeMillis;
@@ -44,7 +44,7 @@ final class MetadataFreshnessCheck {
       CallClient calls,
       Member localMember,
       ControlSettings settings,
-      boolean isDiskCopy,
+      FreshnessToken token,
       Consumer<MetadataConfirmation> listener) {
     this.channel = channel;
     this.copy = copy;
@@ -53,7 +53,7 @@ final class MetadataFreshnessCheck {
     this.localMember = localMember;
     this.listener = listener;
     seedIds = List.copyOf(settings.initialMembers().keySet());
-    needsInitializedPeer = isDiskCopy;
+    this.token = token;
   }
 
   private boolean isConfirmed() {
@@ -61,9 +61,8 @@ final class MetadataFreshnessCheck {
   }
 
   /** The node's copy has already taken any newer version from the reply. */
-  void onProbeReply(int nodeId, boolean isInitialized) {
+  void onProbeReply(int nodeId) {
     answeredIds.add(nodeId);
-    needsInitializedPeer &= !isInitialized;
   }
 
   void advanceCheck() {
@@ -110,7 +109,11 @@ final class MetadataFreshnessCheck {
     // A stored version with a damaged deployment is published only once the control group serves.
     boolean hasPendingVersion =
         newest.getIndex() > Math.max(copy.getLoadedIndex(), copy.getPublished().getIndex());
-    if (awaitedIds.isEmpty() && !needsInitializedPeer && !hasPendingVersion) {
+    boolean mayHaveGrown =
+        memberIds.size() == 1
+            && !token.isMetadataCurrent()
+            && newest.getMembersList().stream().noneMatch(Member::getIsStandalone);
+    if (awaitedIds.isEmpty() && !mayHaveGrown && !hasPendingVersion) {
       reportEvidence(MetadataConfirmation.ALL_MEMBERS);
     } else if (channel.getNowMillis() >= nextProbeMillis) {
       nextProbeMillis = channel.getNowMillis() + PROBE_INTERVAL_MILLIS;
@@ -119,6 +122,7 @@ final class MetadataFreshnessCheck {
   }
 
   private void reportEvidence(MetadataConfirmation newEvidence) {
+    token.markMetadataCurrent();
     evidence = newEvidence;
     listener.accept(evidence);
   }

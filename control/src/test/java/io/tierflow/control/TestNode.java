@@ -72,9 +72,7 @@ final class TestNode implements Network.Listener, ReplicaObserver {
         new ControlPlane(
             context,
             settings,
-            files,
-            log.getDiskId(),
-            DiskOrigin.ORIGINAL,
+            new ControlDisk(files, log.getDiskId(), false, log.getToken()),
             this::onMetadata,
             _ -> {},
             this::onRecordConfirmed);

@@ -82,7 +82,7 @@ public final class NodeProcess {
             directory.getLogStorage(),
             directory.getStateStorage(),
             directory.getMetadataFiles(),
-            OriginMarker.inspectDirectory(settings.dataDirectory()));
+            directory.hasQuarantinedDisk());
     EventMetrics events = new EventMetrics();
     directory.getLogStorage().setSyncListener(events::recordFsync);
     core = new NodeCore(contexts, settings.core(), disk, processes, events);
@@ -152,6 +152,10 @@ public final class NodeProcess {
               threads.loopPool.deferToIterationEnd(threads.logWriter),
               threads.readPool,
               threads.backgroundPool);
+      LOG.info(
+          directory.getLogStorage().getToken().isValid()
+              ? "The freshness token is valid: the disk is as the last process here left it"
+              : "The disk has no valid freshness token, so its replicas need all other voters");
       NodeProcess node = new NodeProcess(settings, threads, directory);
       node.confirmSavedDeliveries();
       LOG.info(

@@ -97,6 +97,7 @@ record NodeSettings(
             config.getAdvertisedAddress(Setting.HTTP_PORT),
             members)
         .withAutomaticInit(config.getBoolean(Setting.AUTO_INIT))
+        .withStandalone(config.getBoolean(Setting.STANDALONE))
         .withZone(config.getString(Setting.ZONE))
         .withInitialPartitions(
             config.getInt(Setting.PARTITIONS, 1, ControlSettings.MAX_PARTITION_COUNT),

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.security.SecureRandom;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,13 +17,17 @@ public final class FreshnessToken {
 
   private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
 
+  /** What a disk stores about the last process that has opened it. Both are 0 on a new disk. */
+  public record Stamp(long tokenId, long processId) {}
+
   /** The layout of the memory. 0 means "none" in each field. */
   private enum Field {
     ID(0),
     PROCESS_ID(8),
     NEXT_PROCESS_ID(16),
     SYNCED_POSITION(24),
-    IS_METADATA_CURRENT(32);
+    IS_METADATA_CURRENT(32),
+    IS_DISK_OUTDATED(40);
 
     final long offset;
 
@@ -34,6 +38,7 @@ public final class FreshnessToken {
 
   private final MemorySegment memory;
   private final RandomGenerator random;
+  private boolean isDiskDistrusted;
   private boolean isValid;
 
   /** {@code memory} is zero, or as the previous process left it. */
@@ -52,35 +57,39 @@ public final class FreshnessToken {
     return new FreshnessToken(allocateMemory(), new SecureRandom());
   }
 
+  /** The files are a copy, which a process on another machine may have outlived. */
+  public void distrustDisk() {
+    isDiskDistrusted = true;
+  }
+
   /**
    * Compares the token with the recovered log, before anything is written to that. A position is
-   * comparable only within one process's history, so each process gives the disk a new id.
+   * comparable only within one process's history, so each process gives the disk a new stamp.
    *
-   * @param storedProcessId the id on the disk, or 0
-   * @param processIdWriter replaces that id, and returns when the new one is durable
+   * @param stampWriter replaces {@code stored}, and returns when the new stamp is durable
    */
-  public void beginProcess(
-      long storedProcessId, long recoveredPosition, LongConsumer processIdWriter) {
-    isValid =
-        getId() != 0
-            && storedProcessId != 0
-            && (storedProcessId == readField(Field.PROCESS_ID)
-                || storedProcessId == readField(Field.NEXT_PROCESS_ID))
+  public void beginProcess(Stamp stored, long recoveredPosition, Consumer<Stamp> stampWriter) {
+    boolean isOwnDisk = getId() != 0 && stored.tokenId() == getId();
+    boolean isComplete =
+        (stored.processId() == readField(Field.PROCESS_ID)
+                || stored.processId() == readField(Field.NEXT_PROCESS_ID))
             && recoveredPosition >= readField(Field.SYNCED_POSITION);
+    isValid = isOwnDisk && isComplete && !isDiskDistrusted;
     if (!isValid) {
+      boolean isOutdated = isOwnDisk && (!isComplete || isDiskOutdated());
       for (Field field : Field.values()) {
         writeField(field, 0);
       }
+      writeField(Field.IS_DISK_OUTDATED, isOutdated ? 1 : 0);
     }
     long processId = random.nextLong() | 1;
+    long tokenId = isValid ? getId() : processId;
     recordSyncedPosition(recoveredPosition);
-    writeField(Field.PROCESS_ID, storedProcessId);
+    writeField(Field.PROCESS_ID, stored.processId());
     writeField(Field.NEXT_PROCESS_ID, processId);
-    processIdWriter.accept(processId);
+    stampWriter.accept(new Stamp(tokenId, processId));
     writeField(Field.PROCESS_ID, processId);
-    if (!isValid) {
-      writeField(Field.ID, processId);
-    }
+    writeField(Field.ID, tokenId);
   }
 
   /** Whether the previous process left this token, and the disk passed the comparison. */
@@ -106,6 +115,15 @@ public final class FreshnessToken {
   /** The metadata on the disk is known to be no old copy. */
   public void markMetadataCurrent() {
     writeField(Field.IS_METADATA_CURRENT, 1);
+  }
+
+  /** Whether an earlier token has shown that the disk is older than that token's last process. */
+  public boolean isDiskOutdated() {
+    return readField(Field.IS_DISK_OUTDATED) != 0;
+  }
+
+  public void markDiskCaughtUp() {
+    writeField(Field.IS_DISK_OUTDATED, 0);
   }
 
   private long readField(Field field) {

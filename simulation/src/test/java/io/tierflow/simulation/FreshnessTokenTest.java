@@ -2,8 +2,10 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.control.state.Groups;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.SimulatedNetwork;
@@ -116,6 +118,30 @@ class FreshnessTokenTest {
     verifyWriteSurvives(() -> nodeB.getDisk().restoreFrom(backup));
   }
 
+  /** After a reboot nothing distinguishes that copy from an intact disk: see the fault model. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmDiskIsRefusedForACopyWhoseOnlyWitnessIsDownUnlessItsMachineHasRebooted(
+      boolean hasRebooted) {
+    startCluster(3);
+    scenario.isolateMachine(nodeC);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().restoreFrom(backup);
+    if (hasRebooted) {
+      nodeB.getDisk().discardToken();
+    }
+    scenario.network.healLinks();
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(2_000);
+    restartProcess(nodeB);
+
+    String refusal = scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage();
+
+    assertThat(refusal.contains("is older than the node's last run")).isEqualTo(!hasRebooted);
+  }
+
   @Test
   void copyThatHasGrownOnAnotherMachineIsNotTrusted() {
     startCluster(3);
@@ -202,6 +228,53 @@ class FreshnessTokenTest {
     removeFilters();
     dropMessagesTo(nodeC, message -> message.hasAppend() || message.hasSnapshotChunk());
     dropMessagesTo(nodeB, message -> message.hasAdmissionAnswer() && isFrom(nodeA, message));
+
+    nodeB.start();
+    scenario.runForMillis(3_000);
+
+    assertThat(nodeB.getNode().findReplica(PARTITION_ID).admitted()).isFalse();
+  }
+
+  /** C knows only the joint configuration that replaces it by D, which B's disk does not know. */
+  @Test
+  void replacedVoterDoesNotFormAQuorumOfVouchers() {
+    scenario = new Scenario(1, 4, 1);
+    nodeA = scenario.getLeader(PARTITION_ID);
+    nodeB = scenario.getFollowers(PARTITION_ID).getLast();
+    nodeC = scenario.getFollowers(PARTITION_ID).getFirst();
+    scenario.runForMillis(1_000);
+    // C gets no metadata, so it must not lead the control group.
+    scenario.dropMessages(envelope ->
+        envelope.getRaft().getGroupId() == Scenario.CONTROL_GROUP_ID
+            && envelope.getRaft().hasVoteRequest()
+            && isFrom(nodeC, envelope.getRaft()));
+    assertThat(scenario.getLeader(Scenario.CONTROL_GROUP_ID)).isNotSameAs(nodeC);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    dropMessagesTo(nodeB, message -> message.getGroupId() == PARTITION_ID && message.hasAppend());
+    scenario.network.addFilter((_, to, envelope) ->
+        to == nodeC.getNodeId() && envelope.hasControl()
+            ? SimulatedNetwork.Filter.DROP
+            : SimulatedNetwork.Filter.PASS);
+    dropMessagesTo(
+        nodeC,
+        message ->
+            message.getGroupId() == PARTITION_ID
+                && !message.hasAdmissionQuery()
+                && nodeC.getNode().findReplica(PARTITION_ID).voters().size() == 4);
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(nodeC.getNodeId()));
+    scenario.cluster.waitUntil(
+        "the replacement",
+        () -> !Groups.isHostedBy(scenario.getGroup(PARTITION_ID), nodeC.getNodeId()),
+        Scenario.TIMEOUT);
+    scenario.isolateMachine(nodeC);
+    MachineDisk snapshot = moveNode(nodeB);
+    assertThat(nodeB.getNode().findReplica(PARTITION_ID).admitted()).isTrue();
+    snapshot.getMetadataFiles().restoreFrom(backup.getMetadataFiles());
+    scenario.cluster.getMachines().stream()
+        .filter(machine -> machine != nodeC)
+        .forEach(machine -> machine.stop(Termination.KILL));
+    returnNode(nodeB, snapshot);
+    scenario.network.healLinks();
 
     nodeB.start();
     scenario.runForMillis(3_000);

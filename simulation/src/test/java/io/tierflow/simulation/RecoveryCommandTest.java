@@ -78,24 +78,6 @@ class RecoveryCommandTest {
   }
 
   @Test
-  @ExpectedFailure(message = "refusal of the old copy")
-  void confirmDiskIsRefusedForACopyWhoseOnlyWitnessIsDown() {
-    scenario.runForMillis(2_000);
-    scenario.isolateMachine(nodeC);
-    MachineDisk backup = nodeB.getDisk().createCopy();
-    scenario.writeRegister(nodeA, registerKey, 1);
-    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
-    nodeB.getDisk().restoreFrom(backup);
-    scenario.network.healLinks();
-    Stream.of(nodeB, nodeC).forEach(Machine::start);
-    scenario.runForMillis(2_000);
-
-    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
-        .as("refusal of the old copy")
-        .isNotEmpty();
-  }
-
-  @Test
   void confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded() {
     restartAfterUnrecordedCatchUp();
 
@@ -138,7 +120,7 @@ class RecoveryCommandTest {
     interruptCatchUpAfterDemotion(isWiped);
 
     assertThat(scenario.getStatusProblems(nodeB))
-        .doesNotContain("confirm-disk --id " + nodeB.getNodeId() + "'");
+        .doesNotContainPattern("on node " + nodeB.getNodeId() + " awaits[^\"]*cluster confirm");
     assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
         .contains("has lost entries");
     nodeC.getNode().confirmDisk();
@@ -440,14 +422,14 @@ class RecoveryCommandTest {
   void groupServesAfterARebootThatPrecedesADemotion() {
     Stream.of(nodeC, nodeB).forEach(machine -> machine.stop(Termination.KILL));
     nodeB.start();
-    assertLeaderAfterOutage("confirm-disk --id " + nodeB.getNodeId());
+    assertLeaderAfterOutage("cluster confirm --disks");
   }
 
   @Test
   @ExpectedFailure(message = "leader of the partition")
   void threeNodesServeAfterADemotionAWipeAndAReboot() {
     wipeAndRestartAfterDemotion();
-    assertLeaderAfterOutage("confirm-disk --id " + nodeA.getNodeId());
+    assertLeaderAfterOutage("cluster confirm --disks");
   }
 
   @Test

@@ -47,7 +47,6 @@ class RestoreTest {
     later.forEach(machine -> machine.stop(Termination.KILL));
 
     restoreDisk(first, backup);
-    first.getDisk().markAsFileCopy();
     first.start();
     scenario.runForMillis(20_000);
 
@@ -58,7 +57,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(message = "engines of the restored node")
   void volumeSnapshotOfAOneNodeClusterServesNothingAfterTheClusterHasGrown() {
     Scenario scenario = createScenario(1, 1, 1);
     Machine first = scenario.cluster.getMachine(0);
@@ -82,10 +80,15 @@ class RestoreTest {
     long registerKey = scenario.createRegister();
     scenario.writeRegister(machine, registerKey, 1);
     machine.stop(Termination.KILL);
-    machine.getDisk().markAsFileCopy();
-    machine.start();
-    scenario.runForMillis(5_000);
-    assertThat(scenario.getStatusProblems(machine)).contains("node confirm-disk --id 0'");
+    machine.getDisk().discardToken();
+    // A process that has only waited leaves a token too, which must not end the wait.
+    for (int count = 0; count < 2; count++) {
+      machine.stop(Termination.KILL);
+      machine.start();
+      scenario.runForMillis(5_000);
+      assertThat(machine.getNode().getEngineStatuses()).isEmpty();
+    }
+    assertThat(scenario.getStatusProblems(machine)).contains("cluster confirm --disks'");
 
     machine.getNode().confirmDisk();
 

@@ -148,6 +148,11 @@ public final class DataDirectory implements AutoCloseable {
     DiskIdentity.read(files).raiseVersion(files, featureLevel);
   }
 
+  /** Whether it holds a damaged disk, and so has belonged to a cluster. Blocks. */
+  public boolean hasQuarantinedDisk() {
+    return DiskOpener.hasQuarantinedDisk(root);
+  }
+
   public long getUsableBytes() {
     return disk.metadata().getUsableBytes();
   }

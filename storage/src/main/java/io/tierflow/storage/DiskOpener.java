@@ -35,6 +35,7 @@ record DiskOpener(
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
   static final String DISK = "disk";
   private static final String LOG_FILES = "log";
+  private static final String QUARANTINE = "quarantine";
   private static final String STATE = "state";
   private static final String METADATA = "metadata";
 
@@ -42,6 +43,10 @@ record DiskOpener(
 
   static Path getProcessIdPath(Path root) {
     return root.resolve(DISK, LOG_FILES, WriteAheadLog.PROCESS_ID_FILE_NAME);
+  }
+
+  static boolean hasQuarantinedDisk(Path root) {
+    return !listFiles(root.resolve(QUARANTINE)).isEmpty();
   }
 
   Disk openDisk() {
@@ -202,7 +207,7 @@ record DiskOpener(
   }
 
   private Path quarantineDisk(Path directory) {
-    Path quarantine = root.resolve("quarantine");
+    Path quarantine = root.resolve(QUARANTINE);
     FileStore quarantineFiles = new DiskFileStore(quarantine);
     int number = 1;
     while (Files.exists(quarantine.resolve(DISK + "-" + number))) {

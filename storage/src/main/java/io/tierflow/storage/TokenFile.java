@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Maps the {@link FreshnessToken} of one data directory from a file in tmpfs. Three lines follow
  * the token: the kernel's boot id, the identity of a file of the log, and the directory's path. The
- * token is discarded if they differ from the actual ones, so also for a file-by-file copy.
+ * token is not valid if they differ from the actual ones, so also for a file-by-file copy.
  */
 final class TokenFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
@@ -53,7 +53,8 @@ final class TokenFile implements AutoCloseable {
     if (channel.tryLock() == null) {
       throw new IOException("another process uses the token of " + root);
     }
-    if (!readLabel(channel).equals(createLabel())) {
+    String label = readLabel(channel);
+    if (!label.startsWith(readBootId())) {
       // The write allocates the page, so that no store to the mapping can fail.
       channel.truncate(0).write(ByteBuffer.allocate(FreshnessToken.SIZE_BYTES), 0);
       writeLabel();
@@ -61,6 +62,9 @@ final class TokenFile implements AutoCloseable {
     MemorySegment memory =
         channel.map(FileChannel.MapMode.READ_WRITE, 0, FreshnessToken.SIZE_BYTES, Arena.ofAuto());
     token = new FreshnessToken(memory, new SecureRandom());
+    if (!label.equals(createLabel())) {
+      token.distrustDisk();
+    }
   }
 
   /**
@@ -154,11 +158,15 @@ final class TokenFile implements AutoCloseable {
   private String createLabel() throws IOException {
     return String.join(
         "\n",
-        Files.readString(BOOT_ID_FILE).strip(),
+        readBootId(),
         Files.exists(logFile)
             ? new TreeMap<>(Files.readAttributes(logFile, "unix:ino,creationTime")).toString()
             : "",
         root.toString());
+  }
+
+  private static String readBootId() throws IOException {
+    return Files.readString(BOOT_ID_FILE).strip();
   }
 
   private static String readLabel(FileChannel channel) throws IOException {

@@ -29,6 +29,10 @@ public final class Membership {
     }
     checkAddress(state, nodeId, clusterAddress);
     Member member = state.findMember(nodeId);
+    if (state.getMembers().stream().anyMatch(Member::getIsStandalone)) {
+      throw new RefusalException(
+          "the cluster is standalone, so it keeps its one node: an earlier copy of that node's disk would serve alone");
+    }
     if (member == null || member.getDiskId() == 0) {
       state.putMember(
           Member.newBuilder()

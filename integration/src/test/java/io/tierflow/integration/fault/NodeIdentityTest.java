@@ -47,9 +47,9 @@ class NodeIdentityTest {
     String address = "--address=" + copy.getGrpcAddress();
     waitUntil(
         "the copy awaits the command",
-        () -> TestCluster.runCommand("status", address).output().contains("node confirm-disk"));
+        () -> TestCluster.runCommand("status", address).output().contains("confirm --disks"));
 
-    assertThat(TestCluster.runCommand("node", "confirm-disk", "--id=0", address).errorOutput())
+    assertThat(TestCluster.runCommand("cluster", "confirm", "--disks", address).errorOutput())
         .isEmpty();
 
     waitUntil(

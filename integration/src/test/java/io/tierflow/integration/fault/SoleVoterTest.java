@@ -72,7 +72,9 @@ class SoleVoterTest {
           () -> survivor.fetchPage("/status").body().contains("node 0 awaits admission"));
       String address = "--address=" + cluster.cluster.getAddresses().get(1);
 
-      assertThat(TestCluster.runCommand("node", "confirm-disk", "--id=0", address).errorOutput())
+      assertThat(
+              TestCluster.runCommand("node", "confirm-disk", "--id=0", "--risk-data-loss", address)
+                  .errorOutput())
           .isEmpty();
       assertThat(
               TestCluster.runCommand("node", "continue-without", "--id=2", address).errorOutput())

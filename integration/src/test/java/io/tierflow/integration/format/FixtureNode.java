@@ -37,7 +37,8 @@ public final class FixtureNode implements AutoCloseable {
   FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
     int grpcPort = TestCluster.findFreeBasePort();
     restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
-    confirmation = new String[] {"cluster", "confirm", "--time", "--address=127.0.0.1:" + grpcPort};
+    confirmation =
+        new String[] {"cluster", "confirm", "--disks", "--time", "--address=127.0.0.1:" + grpcPort};
     child =
         ChildProcess.start(
             dataDirectory.getParent(),

@@ -102,7 +102,8 @@ class AdminClientTest {
     view.addNodesBuilder().setGrpcAddress("127.0.0.1:" + TestCluster.findFreeBasePort());
     String address = "--address=127.0.0.1:" + startServer("127.0.0.1", view);
 
-    var result = TestCluster.runCommand("node", "confirm-disk", "--id=0", address);
+    var result =
+        TestCluster.runCommand("node", "confirm-disk", "--id=0", "--risk-data-loss", address);
 
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }

@@ -38,7 +38,9 @@ class OperatorCommandsTest {
               "add",
               "--id=1",
               "--cluster-address=127.0.0.1:" + (cluster.basePort + 12));
-      assertFailure(runCommand(cluster, "node", "confirm-disk", "--id=1"), "has never joined");
+      assertFailure(
+          runCommand(cluster, "node", "confirm-disk", "--id=1", "--risk-data-loss"),
+          "has never joined");
       for (String action : List.of("remove", "drain")) {
         var evacuation = startWaiting(cluster, action + " node 0", "node", action, "--id=0");
         assertSuccess(
@@ -104,7 +106,8 @@ class OperatorCommandsTest {
 
       assertThat(response.getErrorMessage())
           .contains("node 0 answers at the recorded address of node 1");
-      assertSuccess(runCommand(cluster, "node", "confirm-disk", "--id=0"));
+      assertFailure(runCommand(cluster, "node", "confirm-disk", "--id=0"), "--risk-data-loss");
+      assertSuccess(runCommand(cluster, "node", "confirm-disk", "--id=0", "--risk-data-loss"));
     }
   }
 

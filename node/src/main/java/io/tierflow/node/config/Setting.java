@@ -27,6 +27,13 @@ public enum Setting {
       "true|false",
       "false",
       "Create a cluster without 'tierflow cluster init' if all initial members are empty. Only for tests and throwaway clusters. Its variable is TIERFLOW_AUTO_INIT."),
+  // Gain: a one-node cluster starts without `cluster confirm --disks` after a reboot or in a new
+  // container. Off because the cluster can then never grow. Turn it on for a node that will stay
+  // alone. See journal/freshness-token.md.
+  STANDALONE(
+      "true|false",
+      "false",
+      "A one-node cluster starts unattended after a reboot, and refuses 'node add' for good."),
   SECURITY_DIR(
       "DIR",
       "",

@@ -1,6 +1,7 @@
 package io.tierflow.node.core;
 
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.control.ControlDisk;
 import io.tierflow.control.ControlPlane;
 import io.tierflow.control.state.Groups;
 import io.tierflow.engine.WorkflowEngine;
@@ -97,9 +98,11 @@ public final class NodeCore implements Network.Listener {
         new ControlPlane(
             context,
             settings.control(),
-            disk.metadataFiles(),
-            disk.log().getDiskId(),
-            disk.origin(),
+            new ControlDisk(
+                disk.metadataFiles(),
+                disk.log().getDiskId(),
+                disk.hasQuarantinedDisk(),
+                disk.log().getToken()),
             this::onMetadata,
             gateway::updateRouting,
             this::onRecordConfirmed);

@@ -56,7 +56,10 @@ public final class RecoveryCommands {
     this.replicaLoops = replicaLoops;
   }
 
-  /** The recorded address of the named node may lead to another node. */
+  /**
+   * If {@code request} accepts data loss, it also starts again the groups whose only replica is
+   * lost. The recorded address of the named node may lead to another node.
+   */
   public void confirmDisk(ConfirmDiskRequest request, Consumer<ControlResponse> callback) {
     if (request.hasNodeId() && request.getNodeId() != nodeId) {
       callback.accept(
@@ -64,15 +67,10 @@ public final class RecoveryCommands {
               "node %d answers at the recorded address of node %d, so no disk was confirmed"
                   .formatted(nodeId, request.getNodeId())));
     } else {
-      confirmDisk(request.getAcceptsDataLoss(), callback);
+      control.probeMembers();
+      replicaLoops.start();
+      attemptConfirmation(request, 1, callback);
     }
-  }
-
-  /** With {@code acceptsDataLoss}, it also starts again the groups whose only replica is lost. */
-  public void confirmDisk(boolean acceptsDataLoss, Consumer<ControlResponse> callback) {
-    control.probeMembers();
-    replicaLoops.start();
-    attemptConfirmation(acceptsDataLoss, 1, callback);
   }
 
   /**
@@ -80,7 +78,7 @@ public final class RecoveryCommands {
    * the replicas must stay the same during the view, and their evidence is read after it.
    */
   private void attemptConfirmation(
-      boolean acceptsDataLoss, int attempt, Consumer<ControlResponse> callback) {
+      ConfirmDiskRequest request, int attempt, Consumer<ControlResponse> callback) {
     runWithView(
         callback,
         view ->
@@ -90,11 +88,10 @@ public final class RecoveryCommands {
               StatusCollector.addStatuses(local, current.replicas(), List.of());
               if (!current.hasReplicaInTransition()
                   && getGroupIds(viewed).equals(getGroupIds(local))) {
-                callback.accept(decideConfirmation(view, local.build(), acceptsDataLoss));
+                callback.accept(decideConfirmation(view, local.build(), request));
               } else if (attempt < MAX_ATTEMPT_COUNT) {
                 mainLoop.schedule(
-                    RETRY_DELAY_NANOS,
-                    () -> attemptConfirmation(acceptsDataLoss, attempt + 1, callback));
+                    RETRY_DELAY_NANOS, () -> attemptConfirmation(request, attempt + 1, callback));
               } else {
                 callback.accept(
                     createRefusal(
@@ -105,7 +102,11 @@ public final class RecoveryCommands {
   }
 
   private ControlResponse decideConfirmation(
-      ClusterView view, NodeStatus local, boolean acceptsDataLoss) {
+      ClusterView view, NodeStatus local, ConfirmDiskRequest request) {
+    if (request.getIsOnlyForWaitingReplicas() && !hasWaitingReplica(local)) {
+      return SUCCESS;
+    }
+    boolean acceptsDataLoss = request.getAcceptsDataLoss();
     Optional<String> conflict = DivergedNodes.describeConflict(view, local);
     if (!acceptsDataLoss && conflict.isPresent()) {
       return createRefusal(conflict.get());
@@ -124,13 +125,14 @@ public final class RecoveryCommands {
     if (!acceptsDataLoss && (control.isDiskOutdated() || !damagedGroupIds.isEmpty())) {
       return createRefusal(
           ("the disk of node %d %s. Start the nodes that are down, or restore its latest data directory."
-                  + " If neither is possible, --accept-data-loss continues without the acknowledged data that only they had")
+                  + " If neither is possible, 'tierflow node confirm-disk --id %1$d --accept-data-loss' continues without the acknowledged data that only they had")
               .formatted(
                   nodeId,
                   damagedGroupIds.isEmpty()
                       ? "is older than the node's last run, or is another disk"
                       : "has lost entries of groups " + damagedGroupIds));
     }
+    control.confirmDisk();
     replicaLoops.confirmDisk();
     replicaLoops.runOnAll(loop -> loop.getReplicas().discardLostReplicas(lostGroupIds));
     return SUCCESS;

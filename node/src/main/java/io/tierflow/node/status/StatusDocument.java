@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders a cluster view as the JSON of {@code tierflow status --json} and of the console. */
 public final class StatusDocument {
+  private static final String CONFIRMATION_ADVICE =
+      "If no other node can return, run 'tierflow cluster confirm --disks', which loses acknowledged data if a disk was restored from a copy";
 
   private final ClusterView view;
   private final ObjectNode root = JsonNodeFactory.instance.objectNode();
@@ -348,12 +350,12 @@ public final class StatusDocument {
                   nodeId));
     } else if (replica.getAwaitsRecord()) {
       problems.add(
-          "%s awaits admission by the cluster's record, because it is the only one. Start the nodes that are down or, if the cluster has not changed since its disk was written, run 'tierflow node confirm-disk --id %d'"
-              .formatted(subject, nodeId));
+          "%s awaits admission by the cluster's record, because it is the only one. Start any nodes that are down. %s"
+              .formatted(subject, CONFIRMATION_ADVICE));
     } else if (isWaiting) {
       problems.add(
-          "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
-              .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
+          "%s awaits admission by nodes %s. Start them. %s"
+              .formatted(subject, replica.getAwaitedNodeIdsList(), CONFIRMATION_ADVICE));
     } else if (!replica.getCaughtUp() && findLostPartner(replica) != null) {
       problems.add(
           subject

@@ -390,11 +390,10 @@ final class VoterRecovery {
         && ++waitingTicks % replica.settings.toTicks(WARNING_INTERVAL_MILLIS)
             == replica.settings.toTicks(FIRST_WARNING_MILLIS)) {
       LOG.warn(
-          "{} awaits admission by {}. If the nodes that are down cannot return"
-              + " and this node's disk was not restored from a copy, run `tierflow node confirm-disk` for node {}",
+          "{} awaits admission by {}. Start the nodes that are down. If none can return, run"
+              + " `tierflow cluster confirm --disks`, which loses data if a disk was restored from a copy",
           replica,
-          awaitsRecord() ? "the cluster's record" : "nodes " + nodeIds,
-          replica.id.getNodeId());
+          awaitsRecord() ? "the cluster's record" : "nodes " + nodeIds);
     }
   }
 

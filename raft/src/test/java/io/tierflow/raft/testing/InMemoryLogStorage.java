@@ -32,7 +32,7 @@ public final class InMemoryLogStorage implements LogStorage {
   private final List<MemorySession> sessions = new ArrayList<>();
   private final MemorySegment tokenMemory = FreshnessToken.allocateMemory();
   private final FreshnessToken token;
-  private long processId;
+  private FreshnessToken.Stamp stamp = new FreshnessToken.Stamp(0, 0);
   private Executor disk = Runnable::run;
   private int retainedEntryCount = Integer.MAX_VALUE;
   private boolean keepsRetainedEntries;
@@ -47,7 +47,7 @@ public final class InMemoryLogStorage implements LogStorage {
   /** Runs syncs and reads on an executor of {@code process}, so they share its disk faults. */
   public void attachProcess(SimulatedProcess process) {
     disk = process.createSerialExecutor();
-    token.beginProcess(processId, 0, newId -> processId = newId);
+    token.beginProcess(stamp, 0, newStamp -> stamp = newStamp);
   }
 
   /** As in a reboot. A result of {@link #createCopy} has no token either. */

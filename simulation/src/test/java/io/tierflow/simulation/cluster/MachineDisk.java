@@ -1,6 +1,5 @@
 package io.tierflow.simulation.cluster;
 
-import io.tierflow.control.DiskOrigin;
 import io.tierflow.node.replica.NodeDisk;
 import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.SimulatedFileStore;
@@ -38,7 +37,7 @@ public final class MachineDisk {
 
   private boolean damageInjected;
   private boolean isRestored;
-  private DiskOrigin origin = DiskOrigin.ORIGINAL;
+  private boolean hasQuarantinedDisk;
 
   MachineDisk(RandomGenerator random) {
     this.random = random;
@@ -70,13 +69,8 @@ public final class MachineDisk {
     damageInjected = true;
   }
 
-  /** A restore is otherwise that of a whole volume, which leaves no trace. */
-  public void markAsFileCopy() {
-    origin = new DiskOrigin(true, false, () -> origin = DiskOrigin.ORIGINAL);
-  }
-
   public void markAsQuarantined() {
-    origin = new DiskOrigin(false, true, () -> {});
+    hasQuarantinedDisk = true;
   }
 
   public MachineDisk createCopy() {
@@ -115,8 +109,9 @@ public final class MachineDisk {
     tokenMemory.copyFrom(snapshot.tokenMemory);
   }
 
-  public boolean isRestored() {
-    return isRestored;
+  /** Whether a restore or injected damage may have removed synced data. */
+  public boolean mayHaveLostWrites() {
+    return isRestored || damageInjected;
   }
 
   public void wipe() {
@@ -171,6 +166,6 @@ public final class MachineDisk {
             settings,
             identity.diskId(),
             new FreshnessToken(tokenMemory, random));
-    return new NodeDisk(log, state, metadataFiles, origin);
+    return new NodeDisk(log, state, metadataFiles, hasQuarantinedDisk);
   }
 }

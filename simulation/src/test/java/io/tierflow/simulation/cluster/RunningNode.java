@@ -3,6 +3,7 @@ package io.tierflow.simulation.cluster;
 import io.tierflow.gateway.placement.InstancePlacement;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ContinueWithoutRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.CreateInstance;
@@ -86,7 +87,9 @@ public record RunningNode(
   /** The list receives the response. */
   public List<ControlResponse> confirmDisk(boolean acceptsDataLoss) {
     List<ControlResponse> responses = new ArrayList<>();
-    loop.execute(() -> core.getRecoveryCommands().confirmDisk(acceptsDataLoss, responses::add));
+    ConfirmDiskRequest request =
+        ConfirmDiskRequest.newBuilder().setAcceptsDataLoss(acceptsDataLoss).build();
+    loop.execute(() -> core.getRecoveryCommands().confirmDisk(request, responses::add));
     return responses;
   }
 

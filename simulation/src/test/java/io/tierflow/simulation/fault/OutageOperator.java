@@ -1,5 +1,6 @@
 package io.tierflow.simulation.fault;
 
+import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -121,13 +122,17 @@ final class OutageOperator {
     LOG.info("An operator confirms the disk of node {}", node.getNodeId());
     Consumer<ControlResponse> onResponse =
         response -> {
-          if (cluster.getMachine(node.getNodeId()).getDisk().isRestored()
+          if (cluster.getMachine(node.getNodeId()).getDisk().mayHaveLostWrites()
               && response.getErrorMessage().contains("is older than the node's last run")) {
             LOG.info("An operator accepts data loss on node {}", node.getNodeId());
             node.confirmDisk(true);
           }
         };
-    node.loop().execute(() -> node.core().getRecoveryCommands().confirmDisk(false, onResponse));
+    node.loop()
+        .execute(() ->
+            node.core()
+                .getRecoveryCommands()
+                .confirmDisk(ConfirmDiskRequest.getDefaultInstance(), onResponse));
   }
 
   private List<ReplicaStatus> getReplicas(int groupId, int brokenId) {
