@@ -32,6 +32,8 @@ A majority's kernels, or an operator, must vouch for the clocks.
 
 - The test is the error bound of `adjtimex`, not `STA_UNSYNC`, which a time service also leaves set to keep the kernel from writing the hardware clock.
 - The process's clock need not be the kernel's: libfaketime and the tests' agent shift it. So the time that `adjtimex` returns must match it, and the node must not be ignoring a step.
+- The first version waited only if the clocks showed a downtime. But a machine without a hardware clock resumes from its stop, which cancelled the outage, so that expired messages correlated. Every unmeasured start now waits.
+- A node usually starts before its time service has set the clock. It would ignore that step for 10 minutes, and the partition would wait as long. So it follows the step at once if its own setting is young and was never verified.
 - A confirmation belongs to a setting of the clock in one process. It is not stored, so a wait that is interrupted verifies nothing.
 - The synchronized case was not run against a real time service. It is tested with a constructed kernel state and in the simulator; the real call is tested for its layout.
 

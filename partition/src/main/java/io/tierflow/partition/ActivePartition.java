@@ -19,6 +19,7 @@ import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,7 @@ final class ActivePartition {
         state.scheduler.getRecentFailure());
   }
 
-  long getUnverifiedMillis() {
+  OptionalLong getUnverifiedMillis() {
     return state.clock.getUnverifiedMillis();
   }
 

@@ -152,22 +152,25 @@ public final class PartitionHost {
 
   /** Returns the local leaders that do not follow their voters' clocks for lack of evidence. */
   public List<UnverifiedTime> getUnverifiedTimes() {
-    List<UnverifiedTime.Builder> times = new ArrayList<>();
-    startingLeaders.forEach((partitionId, leader) ->
-        times.add(
-            UnverifiedTime.newBuilder()
-                .setPartitionId(partitionId)
-                .setMillis(leader.getUnverifiedMillis())
-                .setIsDowntime(true)));
-    activePartitions.forEach((partitionId, partition) ->
-        times.add(
-            UnverifiedTime.newBuilder()
-                .setPartitionId(partitionId)
-                .setMillis(partition.getUnverifiedMillis())));
-    return times.stream()
-        .filter(time -> time.getMillis() > 0)
-        .map(UnverifiedTime.Builder::build)
-        .toList();
+    List<UnverifiedTime> times = new ArrayList<>();
+    startingLeaders.forEach((id, leader) ->
+        leader
+            .getUnverifiedMillis()
+            .ifPresent(millis -> times.add(createUnverifiedTime(id, millis, true))));
+    activePartitions.forEach((id, partition) ->
+        partition
+            .getUnverifiedMillis()
+            .ifPresent(millis -> times.add(createUnverifiedTime(id, millis, false))));
+    return times;
+  }
+
+  private static UnverifiedTime createUnverifiedTime(
+      int partitionId, long millis, boolean isDowntime) {
+    return UnverifiedTime.newBuilder()
+        .setPartitionId(partitionId)
+        .setMillis(millis)
+        .setIsDowntime(isDowntime)
+        .build();
   }
 
   public List<EngineStatus> getEngineStatuses() {

@@ -15,6 +15,7 @@ import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,8 +92,8 @@ final class PartitionLeader implements LeaderSession.Listener {
     listener.onEngineStarted(state.leader, active);
   }
 
-  long getUnverifiedMillis() {
-    return state == null ? 0 : state.clock.getUnverifiedMillis();
+  OptionalLong getUnverifiedMillis() {
+    return state == null ? OptionalLong.empty() : state.clock.getUnverifiedMillis();
   }
 
   @Override

@@ -124,7 +124,7 @@ final class FakeSession implements LeaderSession {
             new GroupClocks.Reading(
                 0,
                 clock.getMillis(),
-                clock.getTrust(),
+                clock.updateTrust(),
                 clock.getBootId(),
                 clock.getUptimeMillis(),
                 0)));

@@ -45,6 +45,7 @@ public final class WallClock {
     long offsetMillis;
     long startMillis;
     boolean isConfirmed;
+    boolean wasSynchronized;
 
     boolean tryMatchOffset(long measuredOffsetMillis) {
       boolean matches = Math.abs(measuredOffsetMillis - offsetMillis) <= MIN_STEP_MILLIS;
@@ -69,6 +70,7 @@ public final class WallClock {
     suspendedMillis = source.getSuspendedMillis();
     long uptimeMillis = readUptimeMillis();
     followed = createSetting(source.getSystemMillis() - uptimeMillis, uptimeMillis);
+    followed.wasSynchronized = source.isSynchronized();
     previouslyFollowed = followed;
     current = followed;
   }
@@ -80,6 +82,7 @@ public final class WallClock {
     previouslyFollowed = current;
     followed.startMillis = uptimeMillis;
     followed.isConfirmed = false;
+    followed.wasSynchronized = source.isSynchronized();
   }
 
   /** An operator states that the system clock is right. Returns its time. */
@@ -91,16 +94,24 @@ public final class WallClock {
     return uptimeMillis + followed.offsetMillis;
   }
 
-  /** Returns the evidence for {@link #getMillis}. */
-  public synchronized ClockTrust getTrust() {
-    long uptimeMillis = updateSettings();
+  /**
+   * Returns the evidence for the following readings. A process can start before its time service,
+   * so this also follows the step with which that service first sets the clock.
+   */
+  public synchronized ClockTrust updateTrust() {
+    // In this order, a step of the service cannot vouch for the setting before it.
+    boolean isSynchronized = source.isSynchronized();
+    boolean hasLasted = updateSettings() - followed.startMillis >= STEP_DELAY_MILLIS;
+    if (isSynchronized && !followed.wasSynchronized && !followed.isConfirmed && !hasLasted) {
+      followed = current;
+      previouslyFollowed = current;
+    }
     boolean isSystemClock = current.equals(followed);
-    if (followed.isConfirmed || (isSystemClock && source.isSynchronized())) {
+    followed.wasSynchronized |= isSystemClock && isSynchronized;
+    if (followed.isConfirmed || (isSystemClock && isSynchronized)) {
       return ClockTrust.CLOCK_VERIFIED;
     }
-    return isSystemClock && uptimeMillis - followed.startMillis >= STEP_DELAY_MILLIS
-        ? ClockTrust.CLOCK_LASTING
-        : ClockTrust.CLOCK_UNVERIFIED;
+    return isSystemClock && hasLasted ? ClockTrust.CLOCK_LASTING : ClockTrust.CLOCK_UNVERIFIED;
   }
 
   /** The values of {@link #getUptimeMillis} are comparable among processes with the same id. */

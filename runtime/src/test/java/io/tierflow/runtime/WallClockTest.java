@@ -88,19 +88,31 @@ class WallClockTest implements WallClock.Source {
 
   @Test
   void kernelVerifiesOnlyTheSettingThatIsFollowed() {
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
     isSynchronized = true;
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_VERIFIED);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_VERIFIED);
     errorMillis = HOUR_MILLIS;
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsTheFirstStepOfATimeServiceUnlessItsOwnSettingHasLasted(boolean hasLasted) {
+    advanceTime(hasLasted ? STEP_DELAY_MILLIS : 60_000);
+    errorMillis = HOUR_MILLIS;
+    isSynchronized = true;
+
+    assertThat(clock.updateTrust())
+        .isEqualTo(hasLasted ? ClockTrust.CLOCK_UNVERIFIED : ClockTrust.CLOCK_VERIFIED);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis + (hasLasted ? 0 : HOUR_MILLIS));
   }
 
   @Test
   void settingDoesNotLastWhileTheSystemClockContradictsIt() {
     advanceTime(STEP_DELAY_MILLIS);
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_LASTING);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_LASTING);
     errorMillis = -HOUR_MILLIS;
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
   }
 
   @Test
@@ -108,11 +120,11 @@ class WallClockTest implements WallClock.Source {
     errorMillis = HOUR_MILLIS;
     assertThat(clock.confirmSystemClock()).isEqualTo(trueMillis + HOUR_MILLIS);
     assertThat(clock.getMillis()).isEqualTo(trueMillis + HOUR_MILLIS);
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_VERIFIED);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_VERIFIED);
 
     errorMillis = 2 * HOUR_MILLIS;
     advanceTime(STEP_DELAY_MILLIS);
-    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_LASTING);
+    assertThat(clock.updateTrust()).isEqualTo(ClockTrust.CLOCK_LASTING);
   }
 
   @Override

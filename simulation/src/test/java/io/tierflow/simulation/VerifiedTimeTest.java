@@ -129,6 +129,25 @@ class VerifiedTimeTest extends TimeTestBase {
     verifyTimersAndMessages();
   }
 
+  /** The clocks resume from their stop, or from earlier, until a time service starts. */
+  @ParameterizedTest
+  @CsvSource({"PT-1M,PT", "PT-2H1M,PT-"})
+  void rebootWithClocksThatAreBehindCancelsNoDowntime(Duration error, String downtimePrefix) {
+    startCluster(3);
+    publishMessages("key-", 40_000);
+    interruptCluster(3, OUTAGE_MILLIS, error);
+    assertPartitionsWait(downtimePrefix);
+
+    for (Machine machine : machines) {
+      machine.getClock().stepSystemClock(-error.toMillis());
+      machine.getClock().setSynchronized(true);
+    }
+    scenario.runForMillis(3_000);
+
+    assertElement(createReceivers("key-"), "receive");
+    verifyTimersAndMessages();
+  }
+
   @Test
   void rollingRebootNeedsNoConfirmation() {
     startCluster(3);

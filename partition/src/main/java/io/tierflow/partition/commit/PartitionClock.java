@@ -71,7 +71,7 @@ public final class PartitionClock {
   private boolean hasSlotTimes;
 
   /** By how much the clocks are ahead of the calendar time, which does not follow them yet. */
-  private long unverifiedMillis;
+  private OptionalLong unverifiedMillis = OptionalLong.empty();
 
   private boolean warned;
 
@@ -93,7 +93,7 @@ public final class PartitionClock {
     offsetListener = listener;
   }
 
-  public long getUnverifiedMillis() {
+  public OptionalLong getUnverifiedMillis() {
     return unverifiedMillis;
   }
 
@@ -147,7 +147,11 @@ public final class PartitionClock {
         hasSlotTimes
             && agreedMillis > expectedMillis + TOLERANCE_MILLIS
             && !hasLasted(agreedMillis);
-    setUnverifiedMillis(ignoresStep ? agreedMillis - expectedMillis : 0);
+    if (ignoresStep) {
+      setUnverifiedMillis(agreedMillis - expectedMillis);
+    } else {
+      unverifiedMillis = OptionalLong.empty();
+    }
     if (agreedMillis < expectedMillis - TOLERANCE_MILLIS) {
       counters.timeMillis = expectedMillis;
       if (agreesWithOwnClock(agreedMillis) || aheadDurationMillis > SAMPLE_LIFETIME_MILLIS) {
@@ -172,13 +176,13 @@ public final class PartitionClock {
   }
 
   private void setUnverifiedMillis(long millis) {
-    if (millis > 0 && unverifiedMillis == 0) {
+    if (unverifiedMillis.isEmpty()) {
       LOG.warn(
-          "Partition {} does not follow its voters' clocks, which are {} ms ahead of its time, until they are verified. See 'tierflow status'",
+          "Partition {} does not follow its voters' clocks, which differ from its time by {} ms, until they are verified. See 'tierflow status'",
           session.getGroupId(),
           millis);
     }
-    unverifiedMillis = millis;
+    unverifiedMillis = OptionalLong.of(millis);
   }
 
   /** A process cannot tell a pause from a jump of its clock source, so it sets each gap aside. */
@@ -271,6 +275,7 @@ public final class PartitionClock {
               ? addToOffset(sourceOffsets.getOffset(slot), differenceMillis)
               : offsets.getOffset(slot));
     }
+    uptimeOffsets.updateOffsets(counters.timeMillis, lastUptimeMillis, session);
   }
 
   private void moveCalendarBack(long agreedMillis) {
@@ -314,15 +319,20 @@ public final class PartitionClock {
       boolean isAgreed = agreed.isPresent() && claimedMillis <= measuredMillis + TOLERANCE_MILLIS;
       endDowntime(
           isAgreed ? claimedMillis : Math.min(claimedMillis, measuredMillis), expectedMillis);
+    } else if (hasSlotTimes && !isVerified(clocks, claimedMillis)) {
+      // Clocks that show no downtime may be behind, and would cancel it.
+      setUnverifiedMillis(claimedMillis - expectedMillis);
+      return false;
     } else if (claimedMillis > expectedMillis + TOLERANCE_MILLIS) {
-      long verifiedMillis = clocks.getWallClockBoundMillis(ClockTrust.CLOCK_VERIFIED);
-      if (hasSlotTimes && verifiedMillis < claimedMillis - TOLERANCE_MILLIS) {
-        setUnverifiedMillis(claimedMillis - expectedMillis);
-        return false;
-      }
       addUnmeasuredDowntime(claimedMillis, expectedMillis);
     }
     return true;
+  }
+
+  /** Whether a majority of verified clocks has reached {@code timeMillis}. */
+  private static boolean isVerified(GroupClocks clocks, long timeMillis) {
+    long verifiedMillis = clocks.getWallClockBoundMillis(ClockTrust.CLOCK_VERIFIED);
+    return verifiedMillis >= timeMillis - TOLERANCE_MILLIS;
   }
 
   /** Returns 0 if the machine of {@code reading} has rebooted since the stored time. */

@@ -1,5 +1,7 @@
 package io.tierflow.raft.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionQuery;
@@ -206,6 +208,9 @@ final class VoterRecovery {
     if (!isPossibleVoter()) {
       return List.of();
     }
+    if (replica.includesDemoted && hasAnswerFromEveryQuorum()) {
+      return answers.keySet().stream().filter(this::hasReportedEntries).toList();
+    }
     return Stream.concat(
             getPossibleConfigurations().stream().flatMap(this::streamRequiredReplicas),
             isOnlyReplica() || isBlockedByAbsence() ? streamRecordedReplicas() : Stream.empty())
@@ -244,14 +249,14 @@ final class VoterRecovery {
             .anyMatch(configuration -> Configurations.isDemoted(configuration, replica.id))
         && configurations.stream()
             .allMatch(configuration ->
-                Configurations.blocksEveryQuorum(
-                    configuration, voter -> answers.containsKey(voter) && !isEmpty(voter)));
+                Configurations.blocksEveryQuorum(configuration, this::hasReportedEntries));
+  }
+
+  private boolean hasReportedEntries(ReplicaId member) {
+    return answers.containsKey(member) && !isEmpty(member);
   }
 
   private List<ReplicaId> getAwaitedReplicas() {
-    if (replica.includesDemoted && hasAnswerFromEveryQuorum()) {
-      return List.of();
-    }
     return getRequiredReplicas().stream()
         .filter(member -> !hasAnswered(member) || isInEmptyQuorum(member))
         .toList();
@@ -457,14 +462,6 @@ final class VoterRecovery {
     return Objects.equals(previousIncarnations.get(voter), answer.getIncarnation());
   }
 
-  /** After {@code continue-without}, a round ends without the answer of the lost voter. */
-  private boolean isRoundStable() {
-    List<ReplicaId> required = getRequiredReplicas();
-    return answers.entrySet().stream()
-        .filter(entry -> required.contains(entry.getKey()))
-        .allMatch(entry -> isFromPreviousIncarnation(entry.getKey(), entry.getValue()));
-  }
-
   private void startRound() {
     round++;
     previousIncarnations.clear();
@@ -474,7 +471,9 @@ final class VoterRecovery {
 
   private void advanceRound() {
     while (!admitted && isPossibleVoter() && !awaitsRecord() && getAwaitedReplicas().isEmpty()) {
-      if (isRoundStable()) {
+      if (getRequiredReplicas().stream()
+          .allMatch(
+              voter -> isFromPreviousIncarnation(voter, requireNonNull(answers.get(voter))))) {
         if (!isIntactByToken()) {
           revokeUnverifiedTokens();
         }

@@ -41,10 +41,10 @@ final class PeerClocks {
   private ClockSample.Builder sampleOwnClocks() {
     WallClock wallClock = context.loop().getWallClock();
     return ClockSample.newBuilder()
+        .setTrust(wallClock.updateTrust())
         .setWallClockMillis(wallClock.getMillis())
         .setUptimeMillis(wallClock.getUptimeMillis())
-        .setBootId(wallClock.getBootId())
-        .setTrust(wallClock.getTrust());
+        .setBootId(wallClock.getBootId());
   }
 
   void recordSample(int nodeId, ClockSample sample) {

@@ -231,8 +231,8 @@ final class ProcessFaults {
         LONG_DOWNTIME,
         () ->
             machines.forEach(machine -> {
-              machine.getClock().setSkewMillis(0);
               machine.getClock().setSynchronized(true);
+              machine.getClock().setSkewMillis(0);
             }));
   }
 
