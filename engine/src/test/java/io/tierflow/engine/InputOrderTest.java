@@ -1,5 +1,8 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.protocol.Keys;
+import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -191,6 +194,56 @@ class InputOrderTest extends EngineFixture {
     assertThat(notes).isEqualTo(order.toString().replace(" ", ""));
     assertThat(cluster.nowMillis - resumeMillis).isLessThan(100);
     assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.TREE_NODE);
+  }
+
+  /** A channel stores only 128 of its undrained subscribers, and 300 are too many to load. */
+  @ParameterizedTest
+  @CsvSource({"k, 100", "k, 300", "remote, 300"})
+  void manyWaitsForOneKeyTakeItsLateMessages(String key, int waitCount) {
+    String waits =
+        createNode("receiveTask", "wait messageRef='scan'", createExtensions(createMappings("input key=\"" + key + "\"")), createLoop(false, "", ""));
+    long instanceKey =
+        deployAndStart(formatItems(waitCount), connectItems(START, DELAY, waits, createTask("last")));
+    for (int index = 0; index < waitCount; index++) {
+      cluster.nowMillis += index % 50 == 0 ? 20_000 : 0;
+      client.publishMessage("scan", key, HOUR_MILLIS, "{}");
+    }
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("last");
+  }
+
+  /** The first instance defers the message, so the others stay undrained. */
+  @Test
+  void lateOpenBehindManyUndrainedSubscribersLeavesNoRecord() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, DELAY, REMOTE_WAIT),
+            connectItems("delay", createWait("wait", "third"))));
+    List<Long> instanceKeys =
+        IntStream.range(0, 130).mapToObj(_ -> client.createInstance(PROCESS, "k", "{}")).toList();
+    cluster.nowMillis += 20_000;
+    client.publishMessage("scan", "third", HOUR_MILLIS, "{}");
+    cluster.blockedSlots.add(REMOTE_SLOT);
+    cluster.runFor(1_000);
+    long endedKey = Keys.createKey(Keys.getSlot(instanceKeys.getFirst()), 1);
+    SlotCommand.Builder open = SlotCommand.newBuilder().setSentAtMillis(cluster.nowMillis);
+    open.getOpenBuilder().setWaitStartMillis(cluster.nowMillis);
+    open.getSubscriptionBuilder()
+        .setKey(endedKey)
+        .setName("scan")
+        .setCorrelationKey("third")
+        .setProcessId(PROCESS)
+        .getInstanceBuilder()
+        .setInstanceKey(endedKey);
+
+    int slot = Slots.getSlotOfCorrelationKey("third");
+    cluster.getOwner(slot).sendSlotCommand(slot, open.build().toByteString());
+    cluster.runPending();
+    cluster.blockedSlots.clear();
+
+    instanceKeys.forEach(client::cancelInstance);
+    cluster.assertNoRecordRemains();
   }
 
   @ParameterizedTest

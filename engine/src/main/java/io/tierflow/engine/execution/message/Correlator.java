@@ -83,7 +83,7 @@ public final class Correlator {
     new ExpiredMessages(execution, channel).onPublished(position);
     execution.getState().getBudget().chargeBytes(message.getVariables().size());
     for (SubscriberGroup group : channel.getGroups().loadAll()) {
-      group.setFanOutAgain(channel.isSignal());
+      group.setFanOutAgain(group.getFanOutAgain() || channel.isSignal());
       requests.add(new MatchRequest(channel, group, 0));
     }
     return publishedKey;
@@ -145,7 +145,7 @@ public final class Correlator {
         // It gets no message, so it needs no position in a queue.
         channel.endSubscriber(group, subscriber);
       }
-    } else if (group.isUndrained(subscriber.getKey())) {
+    } else if (!channel.isSignal() && !channel.hasEnded(group, subscriber)) {
       new Deliveries(execution, channel, group).sendBufferedFrom(subscriber);
     }
     if (channel.getName().equals(MainKeys.CHANNEL_NAME)) {
@@ -330,6 +330,13 @@ public final class Correlator {
         execution.getSubscriptionBarrier().releaseSettledInstances();
         continue;
       }
+      if ((group.getFanOutKey() != 0 || group.getFanOutAgain()) && deliveries.isBufferEmpty(first)) {
+        if (!execution.getState().getBudget().allowsDelivery()) {
+          return false;
+        }
+        noteNextUndrained(channel, group);
+        continue;
+      }
       Deliveries.Outcome outcome = deliveries.deliverNext(first);
       // The budget may have ended the first search just before the second one found no message.
       boolean mayDrain =
@@ -342,6 +349,16 @@ public final class Correlator {
       }
     }
     return group.hasSubscribers() || matchStartEvent(channel, group);
+  }
+
+  /** Advances the pass that drains the subscribers which the group's record could not list. */
+  private static void noteNextUndrained(Channel channel, SubscriberGroup group) {
+    if (group.getFanOutKey() == 0) {
+      group.setFanOutKey(group.getFirstSubscriberKey());
+      group.setFanOutAgain(false);
+    }
+    group.addUndrainedKey(group.getFanOutKey());
+    group.setFanOutKey(channel.getSubscriber(group.getFanOutKey()).getNextKey());
   }
 
   /**

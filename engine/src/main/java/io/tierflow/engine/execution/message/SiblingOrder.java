@@ -76,11 +76,13 @@ public final class SiblingOrder {
   }
 
   /**
-   * Returns {@code subscription} and its siblings in memory, as far as they are undrained. With
-   * {@code loadsOthers}, those are all unless the instance is large.
+   * Returns {@code subscription}, and the siblings in memory that certainly have no earlier message
+   * than its delivery, as far as they are undrained.
+   *
+   * @param loadsOthers first loads all subscriptions, unless the instance is large
    */
   public static List<Subscription> listUndrained(
-      Instance instance, Subscription subscription, boolean loadsOthers) {
+      Execution execution, Instance instance, Subscription subscription, boolean loadsOthers) {
     List<Subscription> own = subscription.isDrained() ? List.of() : List.of(subscription);
     if (instance.getAttributes().getUndrainedSubscriptionCount() == own.size()) {
       return own;
@@ -88,11 +90,16 @@ public final class SiblingOrder {
     if (loadsOthers) {
       instance.loadSubscriptionsIfFew();
     }
-    Element process =
-        requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
+    // A set knows only the older siblings that are in memory, and only while its key has an entry.
+    boolean areNamesOrdered =
+        execution.getState().ownsCorrelationKey(subscription.getCorrelationKey())
+            || (!instance.maySpillSubscriptions()
+                && instance.getAttributes().getDrainingKeysCount() < MAX_DRAINING_KEY_COUNT);
+    Element process = requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
     return instance.getLoadedSubscriptions().stream()
         .filter(other -> !other.isDrained() && !other.getName().equals(MainKeys.CHANNEL_NAME))
         .filter(other -> other.getCorrelationKey().equals(subscription.getCorrelationKey()))
+        .filter(other -> areNamesOrdered || other.getName().equals(subscription.getName()))
         .filter(other -> isOwnedByProcess(instance, other, process.getKey()))
         .toList();
   }

@@ -322,6 +322,10 @@ public final class Instance {
     return subscriptions.getLoadedEntries();
   }
 
+  public boolean maySpillSubscriptions() {
+    return subscriptions.maySpill();
+  }
+
   /** Loads all subscriptions of elements, unless the instance has too many to search them. */
   public void loadSubscriptionsIfFew() {
     if (subscriptions.getSize() > getLoadedSubscriptions().size()

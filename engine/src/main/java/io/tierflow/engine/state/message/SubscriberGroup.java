@@ -10,7 +10,10 @@ import java.util.List;
  * ordered by the time at which they began to wait. A signal channel has one group with an empty id.
  */
 public final class SubscriberGroup {
-  /** An undrained subscriber beyond this many is noted again when its open is resent. */
+  /**
+   * Beyond this many, a pass over the queue drains the others. A subscriber that a late open has
+   * recreated needs that, because no resend notes it again.
+   */
   private static final int MAX_STORED_UNDRAINED_COUNT = 128;
 
   private static final int FAN_OUT_AGAIN_FLAG = 1;
@@ -143,7 +146,7 @@ public final class SubscriberGroup {
     startPosition = position;
   }
 
-  /** Returns the next subscriber of a signal's current pass, or 0. */
+  /** Returns the next subscriber of the current pass, which delivers a signal or drains, or 0. */
   public long getFanOutKey() {
     return fanOutKey;
   }
@@ -152,7 +155,7 @@ public final class SubscriberGroup {
     fanOutKey = key;
   }
 
-  /** Returns whether another pass over a signal's subscribers must follow the current one. */
+  /** Returns whether another pass over the subscribers must follow the current one. */
   public boolean getFanOutAgain() {
     return fanOutAgain;
   }
@@ -189,7 +192,8 @@ public final class SubscriberGroup {
     writer.writeKey(lastSubscriberKey);
     cursor.encode(writer);
     writer.writeLong(startPosition);
-    writer.writeKey(fanOutKey);
+writer.writeKey(fanOutKey);
+fanOutAgain |= undrainedKeys.size() > MAX_STORED_UNDRAINED_COUNT;
     writer.writeLong(
         (fanOutAgain ? FAN_OUT_AGAIN_FLAG : 0) | (isAwaitingStart ? AWAITING_START_FLAG : 0));
     writer.writeLong(endedSubscriberCount);
