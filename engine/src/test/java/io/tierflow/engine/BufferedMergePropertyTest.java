@@ -1,19 +1,5 @@
 package io.tierflow.engine;
 
-import org.junit.jupiter.api.Tag;
-import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.state.WorkBudget;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.SplittableRandom;
-import java.util.StringJoiner;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createCatch;
@@ -27,6 +13,22 @@ import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.state.WorkBudget;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Instances compete for the messages of several names and keys, all of which were published after
  * their overdue timers. Each must settle, and take its share in the order of publication.
@@ -63,7 +65,8 @@ class BufferedMergePropertyTest {
         ChannelId channel = drawChannel.get();
         int quota = 1 + random.nextInt(3);
         demandByChannel.merge(channel, quota, Integer::sum);
-        items.add("{'name':'%s','key':'%s','quota':%d}".formatted(channel.name(), channel.key(), quota));
+        items.add(
+            "{'name':'%s','key':'%s','quota':%d}".formatted(channel.name(), channel.key(), quota));
       }
       instanceKeys.add(client.createInstance("process", "k" + index, items.toString()));
     }
@@ -72,7 +75,8 @@ class BufferedMergePropertyTest {
     for (int value = 0; value < 20 + 2 * keyCount; value++) {
       cluster.nowMillis += 1_000;
       ChannelId channel = drawChannel.get();
-      client.publishMessage(channel.name(), channel.key(), MessageClient.HOUR_MILLIS, "{'value':" + value + "}");
+      client.publishMessage(
+          channel.name(), channel.key(), MessageClient.HOUR_MILLIS, "{'value':" + value + "}");
       if (demandByChannel.merge(channel, -1, Integer::sum) >= 0) {
         expectedValues.add(value);
       }
@@ -122,11 +126,18 @@ class BufferedMergePropertyTest {
             createWaits("stop"));
     return createProcess(
         "process",
-        connectItems(START, createCatch("delay", createTimer("timeDuration", "PT10S")), each, createTask("last")));
+        connectItems(
+            START,
+            createCatch("delay", createTimer("timeDuration", "PT10S")),
+            each,
+            createTask("last")));
   }
 
   private static String createWaits(String name) {
-    String loop = createLoop(true, "", "").replace("=items", "=for i in 1..item.quota return i").replace("'item'", "'round'");
+    String loop =
+        createLoop(true, "", "")
+            .replace("=items", "=for i in 1..item.quota return i")
+            .replace("'item'", "'round'");
     String wait =
         createNode(
             "subProcess",

@@ -1,8 +1,5 @@
 package io.tierflow.engine;
 
-import io.tierflow.engine.schema.SlotCommand;
-import io.tierflow.protocol.Keys;
-import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -12,12 +9,15 @@ import static io.tierflow.engine.Models.createJobType;
 import static io.tierflow.engine.Models.createLoop;
 import static io.tierflow.engine.Models.createMappings;
 import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -201,9 +201,14 @@ class InputOrderTest extends EngineFixture {
   @CsvSource({"k, 100", "k, 300", "remote, 300"})
   void manyWaitsForOneKeyTakeItsLateMessages(String key, int waitCount) {
     String waits =
-        createNode("receiveTask", "wait messageRef='scan'", createExtensions(createMappings("input key=\"" + key + "\"")), createLoop(false, "", ""));
+        createNode(
+            "receiveTask",
+            "wait messageRef='scan'",
+            createExtensions(createMappings("input key=\"" + key + "\"")),
+            createLoop(false, "", ""));
     long instanceKey =
-        deployAndStart(formatItems(waitCount), connectItems(START, DELAY, waits, createTask("last")));
+        deployAndStart(
+            formatItems(waitCount), connectItems(START, DELAY, waits, createTask("last")));
     for (int index = 0; index < waitCount; index++) {
       cluster.nowMillis += index % 50 == 0 ? 20_000 : 0;
       client.publishMessage("scan", key, HOUR_MILLIS, "{}");

@@ -26,7 +26,47 @@ import java.util.function.Consumer;
 
 /**
  * The context of one run of a transaction. A caller changes state through its parts, which queue
- * the consequences, and then calls {@link #finishExecution}.
+ * the consequences, and then calls {@link #finishExecution}, which has the order of the phases.
+ *
+ * <p>This is everything that delays an input or an answer. {@link SubscriptionBarrier} defines
+ * <em>settled</em>. A held call ends at its deadline, and {@code HeldCalls} bounds their number.
+ *
+ * <table>
+ * <caption>What waits for what</caption>
+ * <tr><th>What waits<th>For<th>Decided by<th>Kept in
+ * <tr><td>A call, timer, live delivery, signal acknowledgement or job lease
+ *     <td>Its instance to settle, and each input with an earlier event time
+ *     <td>{@code SubscriptionBarrier}, {@code HeldJob}<td>{@code HeldInputs}
+ * <tr><td>A buffered message
+ *     <td>Remaining steps, earlier timers, and earlier messages of the instance's other keys
+ *     <td>{@code SubscriptionBarrier}<td>Its channel
+ * <tr><td>A buffered message
+ *     <td>Earlier messages of its key's other names
+ *     <td>{@code SiblingBacklogs}, {@code SiblingOrder}<td>Its channel
+ * <tr><td>A publication without a TTL
+ *     <td>The overdue timers of its key's instances, and their steps
+ *     <td>{@code PublicationGate}, {@code TimerProgress}<td>{@code HeldInputs}
+ * <tr><td>A start message
+ *     <td>The transition of its key's start lock
+ *     <td>{@code RequestGate}, {@code StartLockTransitions}<td>{@code HeldInputs}
+ * <tr><td>A signal
+ *     <td>Its thrower to settle, then each partition's overdue timers and signal subscriptions
+ *     <td>{@code SignalBarrier}, {@code TimerProgress}<td>{@code SignalBarrier}
+ * <tr><td>A close, a changed incident or user task, or the answer to a live delivery
+ *     <td>Its instance to settle
+ *     <td>{@code SubscriptionBarrier}<td>The instance's record, or the outbox
+ * <tr><td>Any response
+ *     <td>Its target, and each instance that it has started, to settle
+ *     <td>{@code RequestGate}, {@code PendingStarts}<td>{@code HeldAnswers}
+ * <tr><td>The response to a publication, correlation or broadcast
+ *     <td>Each receiver to apply the message and settle
+ *     <td>{@code LiveMessages}, {@code PendingCorrelations}, {@code PendingSignals}
+ *     <td>{@code HeldAnswers}
+ * <tr><td>A list of messages
+ *     <td>The instances that have consumed them to settle
+ *     <td>{@code UnconfirmedConsumers}<td>{@code HeldInputs}
+ * <tr><td>A call for a result<td>Its instance to end<td>{@code Lifecycle}<td>{@code ResultWaiters}
+ * </table>
  */
 public final class Execution {
   private final EngineServices services;
@@ -166,15 +206,27 @@ public final class Execution {
     } while (correlator.matchNext() || startLockTransitions.advanceNext());
   }
 
-  /** Runs what is queued, leases or enqueues the new jobs, and writes all changes. */
+  /**
+   * Runs the phases of a transaction that follow its input. Each reads the results of the earlier.
+   */
   public void finishExecution() {
+    // 1. Only this phase runs steps and matches messages. It decides which instances are settled.
     runUntilIdle();
+
+    // 2. Stores what the budget has left. Answers wait for the starts, so those are counted first.
+    // The detached subscriptions are a part of the step queue's record, which is saved next.
     pendingStarts.countLocalStarts();
     eventStarts.storeDeferredStarts();
     subscriptions.storeDetached();
     interpreter.saveRemainingWork();
+
+    // 3. Releases or holds the effects of each instance. Jobs come first: their dispatch can raise
+    // an incident, whose record the barrier writes. The barrier ends the starts that have settled.
     jobs.dispatchActivatableJobs();
     subscriptionBarrier.finishTransaction();
+
+    // 4. Decides the answers of each channel, which depend on its live messages and pending starts.
+    // Retention comes last, because a failed correlation removes its message.
     correlator.resolveLiveMessages();
     siblingBacklogs.saveHeads();
     Retention retention = new Retention(this);
@@ -183,6 +235,8 @@ public final class Execution {
       PendingSignals.settleSignals(this, channel);
       retention.prepareForSave(channel);
     }
+
+    // 5. Writes each changed record once.
     state.saveChanges();
   }
 

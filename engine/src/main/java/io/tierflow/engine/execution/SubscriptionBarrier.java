@@ -122,7 +122,8 @@ public final class SubscriptionBarrier {
     long leadMillis = getLeadMillis(publishMillis, earliestMillis);
     boolean isLate =
         publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getMillis();
-    List<Subscription> siblings = SiblingOrder.listUndrained(execution, instance, subscription, isLate);
+    List<Subscription> siblings =
+        SiblingOrder.listUndrained(execution, instance, subscription, isLate);
     long timerBoundMillis = earliestMillis;
     if (siblings.size() < instance.getAttributes().getUndrainedSubscriptionCount()) {
       BufferedBounds bounds = instance.getBufferedBounds();

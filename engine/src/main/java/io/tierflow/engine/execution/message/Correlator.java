@@ -330,7 +330,8 @@ public final class Correlator {
         execution.getSubscriptionBarrier().releaseSettledInstances();
         continue;
       }
-      if ((group.getFanOutKey() != 0 || group.getFanOutAgain()) && deliveries.isBufferEmpty(first)) {
+      if ((group.getFanOutKey() != 0 || group.getFanOutAgain())
+          && deliveries.isBufferEmpty(first)) {
         if (!execution.getState().getBudget().allowsDelivery()) {
           return false;
         }

@@ -95,7 +95,8 @@ public final class SiblingOrder {
         execution.getState().ownsCorrelationKey(subscription.getCorrelationKey())
             || (!instance.maySpillSubscriptions()
                 && instance.getAttributes().getDrainingKeysCount() < MAX_DRAINING_KEY_COUNT);
-    Element process = requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
+    Element process =
+        requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
     return instance.getLoadedSubscriptions().stream()
         .filter(other -> !other.isDrained() && !other.getName().equals(MainKeys.CHANNEL_NAME))
         .filter(other -> other.getCorrelationKey().equals(subscription.getCorrelationKey()))

@@ -192,8 +192,8 @@ public final class SubscriberGroup {
     writer.writeKey(lastSubscriberKey);
     cursor.encode(writer);
     writer.writeLong(startPosition);
-writer.writeKey(fanOutKey);
-fanOutAgain |= undrainedKeys.size() > MAX_STORED_UNDRAINED_COUNT;
+    writer.writeKey(fanOutKey);
+    fanOutAgain |= undrainedKeys.size() > MAX_STORED_UNDRAINED_COUNT;
     writer.writeLong(
         (fanOutAgain ? FAN_OUT_AGAIN_FLAG : 0) | (isAwaitingStart ? AWAITING_START_FLAG : 0));
     writer.writeLong(endedSubscriberCount);
