@@ -324,14 +324,11 @@ public final class Correlator {
       }
       Subscriber first = channel.getSubscriber(group.getFirstSubscriberKey());
       if (group.hasUndrainedKeys() && deliveries.isBufferEmpty(first)) {
-        for (long key : group.takeUndrainedKeys()) {
-          deliveries.drainSubscriber(channel.getSubscriber(key));
-        }
+        group.takeUndrainedKeys().forEach(key -> deliveries.drainSubscriber(channel.getSubscriber(key)));
         execution.getSubscriptionBarrier().releaseSettledInstances();
         continue;
       }
-      if ((group.getFanOutKey() != 0 || group.getFanOutAgain())
-          && deliveries.isBufferEmpty(first)) {
+      if (group.hasUnfinishedPass() && deliveries.isBufferEmpty(first)) {
         if (!execution.getState().getBudget().allowsDelivery()) {
           return false;
         }
@@ -383,7 +380,7 @@ public final class Correlator {
       group.setFanOutAgain(group.getFanOutAgain() || !isFinished);
       return isFinished;
     }
-    while (group.getFanOutKey() != 0 || group.getFanOutAgain()) {
+    while (group.hasUnfinishedPass()) {
       long key = group.getFanOutKey();
       if (key == 0) {
         group.setFanOutKey(group.getFirstSubscriberKey());

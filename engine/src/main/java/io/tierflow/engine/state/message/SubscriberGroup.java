@@ -164,6 +164,10 @@ public final class SubscriberGroup {
     fanOutAgain = isNeeded;
   }
 
+  public boolean hasUnfinishedPass() {
+    return fanOutKey != 0 || fanOutAgain;
+  }
+
   public static SubscriberGroup decode(RecordReader reader) {
     SubscriberGroup group = new SubscriberGroup(reader.readString());
     group.firstSubscriberKey = reader.readKey();
