@@ -80,6 +80,9 @@
 # End the leases of a failed node's jobs after this time, at least 4s. A job may then run twice at once. Default: off. (TIME)
 #failed-node-lease:
 
+# The work, in simple BPMN steps, after which a cycle without a wait state raises an incident. The default allows about 300,000 repetitions. (N)
+#cycle-work-limit: 3000000
+
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m
 

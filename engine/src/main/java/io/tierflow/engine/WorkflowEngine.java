@@ -79,18 +79,7 @@ public final class WorkflowEngine implements Engine {
 
   private boolean isScanningStartTimers;
 
-  /** With a {@code failedGatewayLeaseMillis} of 0, every lease lasts until its deadline. */
-  public WorkflowEngine(
-      EngineHost host,
-      ProcessCache processes,
-      DeploymentReader deployments,
-      long failedGatewayLeaseMillis) {
-    this(
-        host,
-        processes,
-        deployments,
-        new EngineSettings(failedGatewayLeaseMillis, EngineSettings.DEFAULT.cycleWorkLimit()));
-  }
+  
 
   public WorkflowEngine(
       EngineHost host,

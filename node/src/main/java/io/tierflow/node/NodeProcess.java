@@ -62,7 +62,7 @@ public final class NodeProcess {
     this.threads = threads;
     this.directory = directory;
     shutdownGrace = settings.shutdownGrace();
-    shortensLeases = settings.core().failedGatewayLeaseMillis() > 0;
+    shortensLeases = settings.core().engine().failedGatewayLeaseMillis() > 0;
     deliveryFile = new DeliveryFile(settings.dataDirectory());
     handoverTimeoutMillis = ReplicaHost.getMaxHandoverMillis(settings.core().raft()) + 1_000;
     NodeSecurity security = settings.security();

@@ -122,7 +122,7 @@ public final class NodeCore implements Network.Listener {
                       host,
                       processes,
                       control.getDeploymentReader(),
-                      settings.failedGatewayLeaseMillis()),
+                      settings.engine()),
               observer,
               new ReplicaEvents()));
     }

@@ -1,5 +1,6 @@
 package io.tierflow.node.replica;
 
+import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.node.health.HealthSettings;
@@ -7,21 +8,16 @@ import io.tierflow.partition.host.PartitionSettings;
 import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.raft.api.RaftSettings;
 
-/**
- * The settings of a node's deterministic components.
- *
- * @param failedGatewayLeaseMillis how long leases outlast their gateway's failure, or 0 for no
- *     limit
- */
+/** The settings of a node's deterministic components. */
 public record CoreSettings(
     RaftSettings raft,
     ControlSettings control,
     PartitionSettings partition,
     GatewaySettings gateway,
     HealthSettings health,
-    long failedGatewayLeaseMillis) {
+    EngineSettings engine) {
 
-  /** Creates settings with which every lease lasts until its deadline. */
+  /** Creates settings with the defaults of the health checks and the engine. */
   public CoreSettings(
       RaftSettings raft,
       ControlSettings control,
@@ -32,8 +28,7 @@ public record CoreSettings(
         control,
         partition,
         gateway,
-        HealthSettings.create(raft, HealthSettings.DEFAULT_SLOW_DELAY),
-        0);
+        HealthSettings.create(raft, HealthSettings.DEFAULT_SLOW_DELAY), EngineSettings.DEFAULT);
   }
 
   /** Returns the levels at which this node can run. */
