@@ -79,8 +79,6 @@ public final class WorkflowEngine implements Engine {
 
   private boolean isScanningStartTimers;
 
-  
-
   public WorkflowEngine(
       EngineHost host,
       ProcessCache processes,

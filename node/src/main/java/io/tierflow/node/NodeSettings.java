@@ -1,8 +1,8 @@
 package io.tierflow.node;
 
-import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.control.StoredMetadata;
+import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
@@ -55,8 +55,11 @@ record NodeSettings(
             GatewaySettings.createDefault(),
             HealthSettings.create(
                 createRaftSettings(config), config.getDuration(Setting.DEGRADED_DELAY, 1)),
-            new EngineSettings(config.isSet(Setting.FAILED_NODE_LEASE) ? config.getDuration(Setting.FAILED_NODE_LEASE, 4_000).toMillis() : 0,
- config.getInt(Setting.CYCLE_WORK_LIMIT, 10_000, Integer.MAX_VALUE))),
+            new EngineSettings(
+                config.isSet(Setting.FAILED_NODE_LEASE)
+                    ? config.getDuration(Setting.FAILED_NODE_LEASE, 4_000).toMillis()
+                    : 0,
+                config.getInt(Setting.CYCLE_WORK_LIMIT, 10_000, Integer.MAX_VALUE))),
         createStorageSettings(config),
         NodeSecurity.load(config));
   }

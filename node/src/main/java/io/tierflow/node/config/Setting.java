@@ -76,8 +76,11 @@ public enum Setting {
       "TIME",
       "",
       "End the leases of a failed node's jobs after this time, at least 4s. A job may then run twice at once. Default: off."),
-  CYCLE_WORK_LIMIT("N", Long.toString(EngineSettings.DEFAULT.cycleWorkLimit()), "The work, in simple BPMN steps, after which a cycle without a wait state raises an incident. The default allows about 300,000 repetitions."),
-REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
+  CYCLE_WORK_LIMIT(
+      "N",
+      Long.toString(EngineSettings.DEFAULT.cycleWorkLimit()),
+      "The work, in simple BPMN steps, after which a cycle without a wait state raises an incident. The default allows about 300,000 repetitions."),
+  REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
   MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
   SNAPSHOT_RATE(
       "SIZE",

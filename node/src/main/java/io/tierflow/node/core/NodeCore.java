@@ -119,10 +119,7 @@ public final class NodeCore implements Network.Listener {
               snapshotRate,
               host ->
                   new WorkflowEngine(
-                      host,
-                      processes,
-                      control.getDeploymentReader(),
-                      settings.engine()),
+                      host, processes, control.getDeploymentReader(), settings.engine()),
               observer,
               new ReplicaEvents()));
     }

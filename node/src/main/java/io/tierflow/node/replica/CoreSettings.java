@@ -1,7 +1,7 @@
 package io.tierflow.node.replica;
 
-import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.control.ControlSettings;
+import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.node.health.HealthSettings;
 import io.tierflow.partition.host.PartitionSettings;
@@ -28,7 +28,8 @@ public record CoreSettings(
         control,
         partition,
         gateway,
-        HealthSettings.create(raft, HealthSettings.DEFAULT_SLOW_DELAY), EngineSettings.DEFAULT);
+        HealthSettings.create(raft, HealthSettings.DEFAULT_SLOW_DELAY),
+        EngineSettings.DEFAULT);
   }
 
   /** Returns the levels at which this node can run. */

@@ -324,7 +324,9 @@ public final class Correlator {
       }
       Subscriber first = channel.getSubscriber(group.getFirstSubscriberKey());
       if (group.hasUndrainedKeys() && deliveries.isBufferEmpty(first)) {
-        group.takeUndrainedKeys().forEach(key -> deliveries.drainSubscriber(channel.getSubscriber(key)));
+        group
+            .takeUndrainedKeys()
+            .forEach(key -> deliveries.drainSubscriber(channel.getSubscriber(key)));
         execution.getSubscriptionBarrier().releaseSettledInstances();
         continue;
       }
