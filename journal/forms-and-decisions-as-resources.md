@@ -41,7 +41,7 @@ The compiler stopped at the first cause, and 16 public files had several. Now ea
 The library's validators and our compiler both notice a missing part, so such a cause is dropped if its element already has one. Schema violations are listed alone, because nothing else can trust that document.
 A gRPC status holds about 2,000 bytes, so the command line runs the same compiler for the whole list and for the warnings. The cluster still decides, in case their versions differ.
 
-A setting became a warning only if Camunda ignores it and it describes a job or user task that does not exist, or is implied by the model. Ignored mappings, inline scripts and quantities stay refused, since their author expects another result.
+A setting became a warning only if Camunda ignores it and it describes a job or user task that does not exist, or is implied by the model. Ignored mappings, priorities, inline scripts and quantities stay refused, since their author expects another result.
 
 | Of 117 public files | 0.3.0 | Now |
 | --- | --- | --- |

@@ -20,6 +20,7 @@ class IgnoredSettingsTest {
       quoteCharacter = '"',
       textBlock =
           """
+          serviceTask  | $job<zeebe:priorityDefinition priority='5'/>  | zeebe:priorityDefinition is not supported
           serviceTask  | $job<zeebe:userTask/>                         | zeebe:userTask is not supported
           serviceTask  | $job<zeebe:script expression='=1' resultVariable='a'/> | zeebe:script is not supported
           serviceTask  | $job<zeebe:loopCharacteristics inputCollection='=a'/>  | zeebe:loopCharacteristics is not supported
@@ -71,7 +72,6 @@ class IgnoredSettingsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          serviceTask | $job<zeebe:priorityDefinition priority='5'/> | zeebe:priorityDefinition has no effect
           serviceTask | $job<zeebe:taskSchedule dueDate='=now()'/>   | zeebe:taskSchedule has no effect
           serviceTask | $job<zeebe:formDefinition formId='f'/>       | zeebe:formDefinition has no effect
           serviceTask | $job<zeebe:taskHeaders><zeebe:header value='v'/></zeebe:taskHeaders> | a zeebe:header without a key has no effect

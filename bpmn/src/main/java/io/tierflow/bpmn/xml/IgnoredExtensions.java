@@ -17,14 +17,16 @@ final class IgnoredExtensions {
   private static final Set<String> JOB_EXTENSIONS =
       Set.of("taskDefinition", "taskHeaders", "ioMapping");
 
-  /** Camunda ignores these on an element without such a job or user task. */
+  /**
+   * Camunda ignores these on an element without such a job or user task. A misplaced priority stays
+   * refused, because its author expects another order of jobs.
+   */
   private static final Set<String> DESCRIPTIVE_EXTENSIONS =
       Set.of(
           "taskDefinition",
           "taskHeaders",
           "assignmentDefinition",
           "taskSchedule",
-          "priorityDefinition",
           "formDefinition");
 
   private static final Set<String> USER_TASK_EXTENSIONS =

@@ -141,7 +141,7 @@ public final class FormQueries {
           case DEPLOYMENT -> " in the deployment of the process";
           case VERSION_TAG -> " with the version tag '" + link.binding().versionTag() + "'";
         };
-    return "No form '%s' was found%s. A user task needs its form when it is created"
+    return "No form '%s' was found%s. For a user task, only a form that was deployed before its creation counts"
         .formatted(link.formId(), condition);
   }
 }
