@@ -59,6 +59,7 @@ The simulator cannot run two builds. Its machines differ only in the levels that
 ## Results
 
 `RollingUpgradeTest` took 219 s on 3 cores of a busy machine, most of it in nine starts of a node. The audit found no violation in 16,747 messages and 5,228 racing calls.
+With the request's gate removed, and the test's own checks of it too, the audit alone failed: 276 of 560 instances did not end.
 A first version had twelve starts. Its check of the refusal used this build's `tierflow deploy`, which prints its own compiler's problems in place of the cluster's reason.
 
 On three processes, 1,964 live shipments of release 0.3.0 continued after a full stop, and `bench` verified all their messages. That release refused a converted directory
