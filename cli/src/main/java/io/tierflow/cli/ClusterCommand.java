@@ -6,6 +6,7 @@ import io.tierflow.loadtest.load.LoadRun;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.InitClusterResponse;
+import io.tierflow.protocol.schema.Member;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,12 +64,7 @@ final class ClusterCommand {
       throws InterruptedException {
     try (AdminClient client = connection.openClient()) {
       if (statements.confirmsTime) {
-        confirmTime(client)
-            .forEach((nodeId, time) ->
-                command
-                    .commandLine()
-                    .getOut()
-                    .println("Node %d trusts its clock, which shows %s".formatted(nodeId, time)));
+        reportTimes(client, confirmTime(client), command.commandLine().getOut());
       }
       if (statements.confirmsDisks) {
         confirmDisks(client, command.commandLine().getOut());
@@ -77,6 +73,18 @@ final class ClusterCommand {
         awaitVerifiedTime(client);
       }
     }
+  }
+
+  private static void reportTimes(
+      AdminClient client, Map<Integer, Instant> timeByNodeId, PrintWriter output) {
+    timeByNodeId.forEach((nodeId, time) ->
+        output.println("Node %d trusts its clock, which shows %s".formatted(nodeId, time)));
+    client.getClusterView().getMetadata().getMembersList().stream()
+        .map(Member::getNodeId)
+        .filter(nodeId -> !timeByNodeId.containsKey(nodeId))
+        .forEach(nodeId ->
+            output.println(
+                "Node %d has not answered, so its clock is not confirmed".formatted(nodeId)));
   }
 
   private static void confirmDisks(AdminClient client, PrintWriter output) {
