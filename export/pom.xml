@@ -11,6 +11,8 @@
 
   <properties>
     <kafka.version>4.2.0</kafka.version>
+    <!-- The tests of the history module run more seeds against SQLite, where they are quicker. -->
+    <history.seeds>2</history.seeds>
   </properties>
 
   <dependencies>
@@ -61,4 +63,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <history.seeds>${history.seeds}</history.seeds>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -21,6 +21,7 @@ record Filter(List<Condition> conditions, Level level) {
    * @param lookup the form that finds the items
    * @param candidates "TABLE WHERE ...": the rows that the lookup reads, or null if no index helps
    * @param columns all columns that it reads, or null if it reads other rows
+   * @param isEquality whether it allows only one value of its column
    * @param activeElementId set if the whole condition is that this element of the item is active
    */
   record Condition(
@@ -28,6 +29,7 @@ record Filter(List<Condition> conditions, Level level) {
       Sql lookup,
       @Nullable Sql candidates,
       @Nullable Set<Column> columns,
+      boolean isEquality,
       @Nullable String activeElementId) {
 
     boolean readsOnly(Set<Column> allowedColumns) {
@@ -36,7 +38,12 @@ record Filter(List<Condition> conditions, Level level) {
 
     Condition negateCondition() {
       return new Condition(
-          Sql.formatSql("NOT (%s)", test), Sql.formatSql("NOT (%s)", lookup), null, columns, null);
+          Sql.formatSql("NOT (%s)", test),
+          Sql.formatSql("NOT (%s)", lookup),
+          null,
+          columns,
+          false,
+          null);
     }
   }
 

@@ -10,6 +10,7 @@ import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
 import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Level;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class FilterParser {
     List<Condition> conditions = parser.parseConditions(filter);
     if (!tests.isEmpty()) {
       conditions.add(
-          new Condition(Sql.joinWithOr(tests), Sql.joinWithOr(lookups), null, null, null));
+          new Condition(Sql.joinWithOr(tests), Sql.joinWithOr(lookups), null, null, false, null));
     }
     return new Filter(conditions, parser.level);
   }
@@ -70,8 +71,7 @@ final class FilterParser {
         List<JsonNode> values =
             name.equals("tags") ? filter.takeArray(name) : List.of(filter.takeRequiredValue(name));
         for (JsonNode value : values) {
-          conditions.add(
-              createCondition(field, comparisons.compareField(field, filter.getPath(name), value)));
+          conditions.add(createCondition(field, filter.getPath(name), value));
         }
       }
     }
@@ -79,19 +79,22 @@ final class FilterParser {
     return conditions;
   }
 
-  private Condition createCondition(Field field, Sql test) {
+  private Condition createCondition(Field field, String path, JsonNode value) {
+    Sql test = comparisons.compareField(field, path, value);
     Table table = entity.getTable();
     Column column = field.column();
     if (column == null) {
       return new Condition(
-          test, test, null, field.source() == Field.Source.CONSTANT ? Set.of() : null, null);
+          test, test, null, field.source() == Field.Source.CONSTANT ? Set.of() : null, false, null);
     }
     boolean isIndexed =
         column == table.getOwnerColumn()
             || Index.getIndexes(table).stream()
                 .anyMatch(index -> index.columns().getFirst() == column);
     Sql candidates = isIndexed ? formatSql("%s AS item WHERE %s", table, test) : null;
-    return new Condition(test, test, candidates, Set.of(column), null);
+    boolean isEquality =
+        field.source() == Field.Source.ROW && isEquality(Comparisons.parseOperators(path, value));
+    return new Condition(test, test, candidates, Set.of(column), isEquality, null);
   }
 
   private void addInstanceRelations(RequestObject filter, List<Condition> conditions) {
@@ -132,10 +135,13 @@ final class FilterParser {
     if (Boolean.TRUE.equals(hasIncident) && (isActive || state == null)) {
       conditions.add(requireRow(Entity.INCIDENT, List.of(idTest, IS_ACTIVE)));
     } else if (isActive && hasIncident == null) {
+      // PostgreSQL's statistics apply only to a known value.
       Sql test =
-          formatSql(
-              "element_hash IN (SELECT element_hash FROM %s WHERE %s)",
-              Table.ELEMENT_TOTAL, idTest);
+          onlyId != null
+              ? createSql("element_hash = ?", StoredText.hashText(onlyId))
+              : formatSql(
+                  "element_hash IN (SELECT element_hash FROM %s WHERE %s)",
+                  Table.ELEMENT_TOTAL, idTest);
       conditions.add(
           createRelation(Table.TOKEN, Column.INSTANCE_KEY, Column.INSTANCE_KEY, test, onlyId));
     } else if (id != null || state != null || hasIncident != null) {
@@ -157,7 +163,11 @@ final class FilterParser {
       return null;
     }
     RequestObject operators = Comparisons.parseOperators(filter.getPath(name), condition);
-    return operators.getUnreadNames().equals(List.of("$eq")) ? operators.takeString("$eq") : null;
+    return isEquality(operators) ? operators.takeString("$eq") : null;
+  }
+
+  private static boolean isEquality(RequestObject operators) {
+    return operators.getUnreadNames().equals(List.of("$eq"));
   }
 
   /** The variable's {@code column} must equal the item's {@code itemColumn}. */
@@ -217,6 +227,7 @@ final class FilterParser {
         formatSql("%s IN (SELECT %s FROM %s)", itemColumn, column, candidates),
         candidates,
         null,
+        false,
         activeElementId);
   }
 }

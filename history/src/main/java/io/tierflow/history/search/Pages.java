@@ -7,14 +7,17 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.history.search.Filter.Condition;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
 import io.tierflow.history.store.Sql;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a search. */
@@ -82,24 +85,29 @@ final class Pages {
     Set<Column> orderColumns = findOrderColumns();
     String range = " LIMIT " + limit + " OFFSET " + offset;
     if (totalCount > planner.fewRowCount() && !orderColumns.isEmpty()) {
+      // Several values of an index's first column would need a sort.
+      Column sortColumn = ordering.getFirstField().column();
+      Predicate<Condition> boundsScan =
+          condition ->
+              condition.readsOnly(orderColumns)
+                  && (condition.isEquality()
+                      || Collections.singleton(sortColumn).equals(condition.columns()));
       String order = ordering.toSql(isReversed, expression -> expression);
       Sql window =
           formatSql(
               "(SELECT * FROM %s AS item WHERE %s AND %s ORDER BY %s LIMIT %s)",
               entity.getTable(),
-              filter.selectConditions(condition -> condition.readsOnly(orderColumns)),
+              filter.selectConditions(boundsScan),
               seekCondition,
               order,
               totalCount);
-      Sql others =
-          database.disableIndexes(
-              filter.selectConditions(condition -> !condition.readsOnly(orderColumns)));
+      Sql others = database.disableIndexes(filter.selectConditions(boundsScan.negate()));
       List<List<@Nullable Object>> rows =
           planner
               .session()
               .queryValues(
                   formatSql("%s ORDER BY %s%s", selectItems(entity, window, others), order, range));
-      if (rows.size() == limit || filter.readsOnly(orderColumns)) {
+      if (rows.size() == limit || filter.conditions().stream().allMatch(boundsScan)) {
         return rows;
       }
     }

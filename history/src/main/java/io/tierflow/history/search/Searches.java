@@ -92,7 +92,8 @@ public final class Searches {
     Sql scope = Sql.createSql(scopeColumn + " = ?", key);
     Filter scopeFilter =
         new Filter(
-            List.of(new Condition(scope, scope, null, Set.of(scopeColumn), null)), Level.INSTANCES);
+            List.of(new Condition(scope, scope, null, Set.of(scopeColumn), true, null)),
+            Level.INSTANCES);
     return runInSnapshot((session, coverage) -> {
       Totals totals = new Totals(new Planner(database, session, fewRowCount));
       ObjectNode index = coverage.describeCoverage(scopeFilter, filter.level(), true);

@@ -76,9 +76,7 @@ final class Totals {
     Sql rowTest =
         filter.conditions().isEmpty()
             ? scope
-            : formatSql(
-                "%s AND EXISTS (SELECT 1 FROM %s AS item WHERE item.instance_key = counted.instance_key AND %s)",
-                scope, Table.INSTANCE, filter.toSql());
+            : Sql.joinWithAnd(List.of(scope, testInstance(filter)));
     Sql active =
         isDefinition && filter.readsOnly(ELEMENT_GROUP)
             ? formatSql("%s WHERE %s AND %s", TOKEN_TOTALS, scope, filter.toSql())
@@ -109,5 +107,16 @@ final class Totals {
       }
     }
     return items;
+  }
+
+  /** Returns the condition that the instance of the row {@code counted} matches {@code filter}. */
+  private Sql testInstance(Filter filter) throws SQLException {
+    return countItems(Entity.PROCESS_INSTANCE, filter) <= planner.fewRowCount()
+        ? formatSql(
+            "instance_key IN (SELECT instance_key FROM %s AS item WHERE %s)",
+            Table.INSTANCE, planner.planLookup(filter))
+        : formatSql(
+            "EXISTS (SELECT 1 FROM %s AS item WHERE item.instance_key = counted.instance_key AND %s)",
+            Table.INSTANCE, filter.toSql());
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Answers searches by scanning the items of a {@link HistoryModel}. */
 record ModelSearches(HistoryModel model) {
@@ -214,22 +214,23 @@ record ModelSearches(HistoryModel model) {
     };
   }
 
+  /** Tracks every possible position in the text. A regular expression can take exponential time. */
   private static boolean matchesPattern(String text, String pattern) {
-    StringBuilder regex = new StringBuilder();
-    Pattern.compile("\\\\.|.", Pattern.DOTALL)
-        .matcher(pattern)
-        .results()
-        .map(result -> result.group())
-        .forEach(part ->
-            regex.append(
-                switch (part) {
-                  case "*" -> ".*";
-                  case "?" -> ".";
-                  default ->
-                      Pattern.quote(
-                          part.length() > 1 && part.startsWith("\\") ? part.substring(1) : part);
-                }));
-    return Pattern.compile(regex.toString(), Pattern.DOTALL).matcher(text).matches();
+    int[] characters = text.codePoints().toArray();
+    List<Integer> positions = List.of(0);
+    for (var parts = pattern.codePoints().iterator(); parts.hasNext() && !positions.isEmpty(); ) {
+      int part = parts.nextInt();
+      int literal = part == '\\' ? parts.nextInt() : part;
+      positions =
+          part == '*'
+              ? IntStream.rangeClosed(positions.getFirst(), characters.length).boxed().toList()
+              : positions.stream()
+                  .filter(index ->
+                      index < characters.length && (part == '?' || characters[index] == literal))
+                  .map(index -> index + 1)
+                  .toList();
+    }
+    return positions.contains(characters.length);
   }
 
   private static Comparator<JsonNode> compareBy(String name, boolean isDescending) {

@@ -41,6 +41,7 @@ public final class IndexBenchmark {
       List.of(
           "{}",
           "{'state': 'ACTIVE', 'processDefinitionId': 'shipment'}",
+          "{'processDefinitionId': 'shipment'}",
           "{'state': 'COMPLETED'}",
           "{'hasIncident': true}",
           "{'correlationKey': '" + ShipmentEvents.getCorrelationKey(99_999) + "'}",
@@ -57,12 +58,13 @@ public final class IndexBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     Path file = Path.of(arguments[0]);
-    runBenchmark(
+    measureWrites(
         new SqliteDatabase(file), Integer.parseInt(arguments[1]), Level.valueOf(arguments[2]));
+    measureSearches(new SqliteDatabase(file), Level.valueOf(arguments[2]));
     System.out.printf("File: %,d bytes%n", Files.size(file));
   }
 
-  public static void runBenchmark(Database database, int population, Level level)
+  public static void measureWrites(Database database, int population, Level level)
       throws IOException, SQLException {
     ShipmentEvents events = new ShipmentEvents(level);
     try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
@@ -80,7 +82,6 @@ public final class IndexBenchmark {
           "Estimate: %,d bytes%n",
           session.queryNumber(Sql.createSql("SELECT used_bytes FROM history_status"), 0));
     }
-    measureSearches(database);
   }
 
   private static void measureLoad(IndexSink sink, ShipmentEvents events) throws IOException {
@@ -109,7 +110,7 @@ public final class IndexBenchmark {
         10 * (readCounter("/proc/stat", 0, 8) - startStealTicks));
   }
 
-  public static void measureSearches(Database database) {
+  public static void measureSearches(Database database, Level level) {
     Searches searches = new Searches(database, Duration.ofMinutes(1));
     for (String filter : FILTERS) {
       for (String sort : List.of("", BY_START)) {
@@ -122,7 +123,18 @@ public final class IndexBenchmark {
     measureSearch("active incidents", () -> searches.searchItems(Entity.INCIDENT, active));
     measureSearch("counts by element", () -> searches.countDefinitionElements(1, new byte[0]));
     measureSearch("counts by element, active", () -> searches.countDefinitionElements(1, active));
+    byte[] failed = "{\"filter\": {\"hasIncident\": true}}".getBytes(UTF_8);
+    measureSearch(
+        "counts by element, with incidents", () -> searches.countDefinitionElements(1, failed));
     measureSearch("counts of one instance", () -> searches.countInstanceElements(key));
+    if (level != Level.INSTANCES) {
+      byte[] path =
+          ("{'filter': {'processInstanceKey': " + key + "}" + BY_START + "}")
+              .replace('\'', '"')
+              .getBytes(UTF_8);
+      measureSearch(
+          "path of one instance", () -> searches.searchItems(Entity.ELEMENT_INSTANCE, path));
+    }
     measureSearch("one instance", () -> searches.getItem(Entity.PROCESS_INSTANCE, key));
   }
 
