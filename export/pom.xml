@@ -44,6 +44,13 @@
       <version>42.7.13</version>
     </dependency>
     <dependency>
+      <!-- The driver's classes have these annotations, and javac warns without them. -->
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>io.tierflow</groupId>
       <artifactId>tierflow-history</artifactId>
       <version>${project.version}</version>
