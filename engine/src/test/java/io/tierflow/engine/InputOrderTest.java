@@ -1,5 +1,7 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -157,6 +159,33 @@ class InputOrderTest extends EngineFixture {
     client.waitForResponse(callId);
 
     assertThat(client.getVariables(instanceKey)).containsEntry("notes", "['second','job']");
+  }
+
+  /** The message at 11 s seems to be the latest input, and the other one is published at 15 s. */
+  @Test
+  void clockThatIsAheadLetsNoDeadlinePassAnEarlierMessage() {
+    long instanceKey =
+        deployAndStart(
+            formatItems(0),
+            connectItems(START, DELAY, REMOTE_WAIT, createNote("message"), createTask("last")),
+            connectItems(createBoundary("deadline", "remoteWait", true, createDate(12_000)), createNote("deadline"), "last"),
+            connectItems("delay", createWait("wait", "k")));
+    cluster.slotCommandInterceptor =
+        payload -> {
+          SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
+          return command.getSubscription().getCorrelationKey().equals("remote") && (command.hasDelivery() || command.hasBufferedFromMillis())
+              ? SlotCommandTimes.shiftTimes(command, HOUR_MILLIS).toByteString()
+              : payload;
+        };
+    cluster.nowMillis += 11_000;
+    client.publishMessage("scan", "remote", HOUR_MILLIS, "{}");
+    cluster.nowMillis += 4_000;
+    client.publishMessage("scan", "k", HOUR_MILLIS, "{}");
+
+    cluster.advanceTime(60_000);
+
+    assertThat(client.getVariables(instanceKey)).containsEntry("notes", "['message']");
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("last");
   }
 
   /** A resend takes 500 ms. */

@@ -49,7 +49,7 @@ class ManyTimersTest extends EngineFixture {
                 createCatch("wait", SIGNAL),
                 createTask("received")),
             connectItems(
-                "fork", createTask("work"), createCatch("receive", createMessage("scan"))));
+                "fork", createTask("work"), createCatch("receive", createMessage("scan")), createScript("noteMessage", "firedCount", "=next")));
   }
 
   @ParameterizedTest
@@ -72,6 +72,15 @@ class ManyTimersTest extends EngineFixture {
     cluster.runFor(20_000);
 
     assertThat(client.getActiveElementIds(instanceKey)).contains("received");
+  }
+
+  @Test
+  void allTimersPrecedeALaterBufferedMessage() {
+    holdTimers();
+
+    client.publishMessage("scan", "remote", MessageClient.HOUR_MILLIS, "{}");
+
+    assertThat(client.getVariables(instanceKey).get("firedCount")).isEqualTo(Integer.toString(TIMER_COUNT));
   }
 
   /** The timers become due while the instance is unsettled. */

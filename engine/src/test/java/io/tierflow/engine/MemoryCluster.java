@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -93,6 +94,9 @@ final class MemoryCluster {
   double duplicationProbability;
   int minDelayMillis;
   int maxDelayMillis;
+
+  /** May replace the payload of each command between slots. */
+  UnaryOperator<ByteString> slotCommandInterceptor = UnaryOperator.identity();
 
   /** Commands to these slots are lost. */
   final Set<Integer> blockedSlots = new HashSet<>();
@@ -506,7 +510,7 @@ final class MemoryCluster {
         // A duplicate may arrive long after the commands that followed the original.
         scheduleAction(
             minDelayMillis + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
-            () -> executeSlotCommand(slot, payload));
+            () -> executeSlotCommand(slot, slotCommandInterceptor.apply(payload)));
       }
     }
 
