@@ -1,5 +1,7 @@
 # An endless loop stops feeds and the purge
 
+The endless mode that this describes has been [replaced by an incident](../instance-clock.md#rules). Its expected failures pass, and its scripts assume the old mode.
+
 **Found by** a review of 12de2b3c, and an independent history tester. No release has this bug.
 
 **Symptom.** One message began a loop whose exit condition was never true. Until a cancellation, the cluster deleted no expired message, and the process got no further message of that name and key.

@@ -1,5 +1,7 @@
 # Finite work counted as an endless loop
 
+The endless mode that this describes has been [replaced by an incident](../instance-clock.md#rules). Its expected failures pass, and its scripts assume the old mode.
+
 **Found by** an independent model tester of BPMN.
 
 **Symptom.** A multi-instance of 500 items with a costly mapping was acknowledged before its waits existed, so the next message was lost.

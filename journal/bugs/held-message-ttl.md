@@ -17,8 +17,9 @@ has settled. Holding the channel's position for it was rejected: later messages,
 A later tester showed with [a script](scripts/history/unanswered-start-message-expires.py) that such a message still counted as expired before that answer. A wait that began then skipped it for its whole process, and a repeat with the empty key started a second instance.
 The channel now names these messages, which count as held. An id also lasts while its message has a pending start.
 
-**Limit.** The channel names at most 64, which only the empty key can exceed. A wait for that key can miss a further one.
+**Beyond 64.** The channel first named at most 64, which the empty key can exceed, so a wait for that key missed a further one. Each message's own pending record now tells whether it is held, and the channel keeps lower bounds for the purge.
+One bound that resets at a count of zero would never advance under steady traffic, and finding the next unanswered message takes unbounded reads. Two generations, of which only the newer grows, need neither.
 
 **Cost.** One put per page whose messages were held for 500 ms or returned. A start message with a TTL changes its channel's record once more, unless its instance settles in the same transaction.
 
-**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl` and `ttlOfAStartMessageCountsFromItsAnswer`, and `StartMessageTest`, in which `eachOfManyUnansweredMessagesReachesALaterWait` is expected to fail.
+**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl` and `ttlOfAStartMessageCountsFromItsAnswer`, and `StartMessageTest`.

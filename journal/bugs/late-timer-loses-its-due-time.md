@@ -1,5 +1,7 @@
 # The steps behind a late timer lost its due time
 
+[One clock per instance](../instance-clock.md) has since replaced these rules and removed their limits. The expected failures pass.
+
 **Found by** an independent model tester of histories, with [a script](scripts/history/late-timer-loses-its-due-time.py).
 
 **Symptom.** After an outage, a wait missed a message that had expired after its timer's due time. A buffered start message even started no instance.

@@ -1,5 +1,7 @@
 # Three side effects of the rules for late timers
 
+[One clock per instance](../instance-clock.md) has since replaced these rules and removed their limits. The expected failures pass.
+
 **Found by** an independent model tester of those rules. The fourth fault below was found by reading, during their repair.
 
 ## A wait behind two branches took an expired message

@@ -1,5 +1,7 @@
 # A broadcast or an instance's end was answered during the cycle that it began
 
+The endless mode that this describes has been [replaced by an incident](../instance-clock.md#rules). Its expected failures pass, and its scripts assume the old mode.
+
 **Found by** the fix of [finite work](finite-work-counted-as-endless.md), which left both as expected failures.
 
 **Symptom.** A cycle of 40,500 repetitions counted as endless before its end. The broadcast that began it was answered then, and so was the call that ended the predecessor of its instance. The next message without a TTL was lost.

@@ -1,5 +1,7 @@
 # A message that was sent after a deadline cancelled its overdue timer
 
+[One clock per instance](../instance-clock.md) has since replaced these rules and removed their limits. The expected failures pass.
+
 **Found by** an independent model tester of histories, with [a script](scripts/history/message-overtakes-overdue-deadline.py).
 
 **Symptom.** A sub-process has a deadline, and contains an earlier timer and a wait. A pause covered both timers. Up to 16 of 20 instances took a message that was sent 3 s after the deadline.

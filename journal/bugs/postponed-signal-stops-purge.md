@@ -1,5 +1,7 @@
 # A postponed thrown signal stopped the purge
 
+The renewal has since been [deleted](../instance-clock.md#rules), because the wait behind a throw event needs the messages that it let the purge remove.
+
 **Found by** an independent tester of histories, with [a script](scripts/history/postponed-signal-stops-purge.py).
 
 **Symptom.** While a thrown signal waited for a timer's long step, no expired message was deleted anywhere. The watermark lagged by 140 s after 140 s. No data was lost.

@@ -1,4 +1,6 @@
-# A publication misses the wait that an overdue timer begins (open for other keys without a TTL)
+# A publication misses the wait that an overdue timer begins
+
+[One clock per instance](../instance-clock.md) has since removed the limits of 16 and 32 and the missed computed names. The case of another key is part of the fault model.
 
 **Found by** seed 937 of `BudgetIndependenceTest`.
 

@@ -1,4 +1,4 @@
-# A buffered start message displaces the next one after a rollback (open)
+# A buffered start message displaces the next one after a rollback
 
 **Found by** an independent model tester of histories, with [a script](scripts/history/restored-start-event-skips-buffered-message.py).
 
@@ -8,6 +8,15 @@
 
 **Undone.** In `c4c40179`, a message without a TTL moved that position to itself. A tester of that fix showed that it [skipped the whole backlog](scripts/history/message-without-ttl-drops-start-backlog.py) of acknowledged messages, which is worse.
 
-**Not tried.** Starting the older message when the event returns: no index lists the channels with such messages.
+**Fix.** A start message waits until its lock is free and the latest version has its event. A lock names the channels that queue behind it, and its removal matches them.
+A channel whose event is absent gets an entry in `SuspendedStarts`, which each installation and each acquired slot scans. The entry is due at the message's expiry, so it needs no other cleanup.
 
-**Test.** `StartMessageTest.bufferedMessageStartsAnInstanceWhenItsStartEventReturns`, an expected failure, and `messageWithoutTtlDiscardsNoBufferedOneAfterTheStartEventReturns`.
+| Option | Outcome |
+| --- | --- |
+| Keep all former start names with the latest version | They grow with each version, and each end of an instance would read a channel per name |
+| Index each message that queues behind a lock | A put and a delete for each, although the event is nearly always present |
+| Poll the channel | 100,000 such keys would cost 10,000 transactions a second for their whole TTL, or start late |
+
+**Limit.** A lock of release 0.3.0 names no channel until the key's next message of that name.
+
+**Test.** `StartMessageTest`, from `bufferedMessageStartsAnInstanceWhenItsStartEventReturns` on.

@@ -1,7 +1,5 @@
 package io.tierflow.engine;
 
-import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.codec.SlotCommandTimes;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -18,6 +16,8 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
@@ -168,12 +168,16 @@ class InputOrderTest extends EngineFixture {
         deployAndStart(
             formatItems(0),
             connectItems(START, DELAY, REMOTE_WAIT, createNote("message"), createTask("last")),
-            connectItems(createBoundary("deadline", "remoteWait", true, createDate(12_000)), createNote("deadline"), "last"),
+            connectItems(
+                createBoundary("deadline", "remoteWait", true, createDate(12_000)),
+                createNote("deadline"),
+                "last"),
             connectItems("delay", createWait("wait", "k")));
     cluster.slotCommandInterceptor =
         payload -> {
           SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
-          return command.getSubscription().getCorrelationKey().equals("remote") && (command.hasDelivery() || command.hasBufferedFromMillis())
+          return command.getSubscription().getCorrelationKey().equals("remote")
+                  && (command.hasDelivery() || command.hasBufferedFromMillis())
               ? SlotCommandTimes.shiftTimes(command, HOUR_MILLIS).toByteString()
               : payload;
         };

@@ -49,7 +49,10 @@ class ManyTimersTest extends EngineFixture {
                 createCatch("wait", SIGNAL),
                 createTask("received")),
             connectItems(
-                "fork", createTask("work"), createCatch("receive", createMessage("scan")), createScript("noteMessage", "firedCount", "=next")));
+                "fork",
+                createTask("work"),
+                createCatch("receive", createMessage("scan")),
+                createScript("noteMessage", "firedCount", "=next")));
   }
 
   @ParameterizedTest
@@ -80,7 +83,8 @@ class ManyTimersTest extends EngineFixture {
 
     client.publishMessage("scan", "remote", MessageClient.HOUR_MILLIS, "{}");
 
-    assertThat(client.getVariables(instanceKey).get("firedCount")).isEqualTo(Integer.toString(TIMER_COUNT));
+    assertThat(client.getVariables(instanceKey).get("firedCount"))
+        .isEqualTo(Integer.toString(TIMER_COUNT));
   }
 
   /** The timers become due while the instance is unsettled. */
