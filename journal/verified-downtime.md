@@ -69,3 +69,6 @@ They end no timer and no TTL, so in runs with that fault the invariant checks on
 ## Tests
 
 `VerifiedTimeTest`, the fault `START_AHEAD`, `KernelClockTest` and `ClusterCommandTest`. The patches `verified-downtime`, `measured-downtime`, `uptime-second-source`, `unverified-step`, `first-slots-step` and `boot-id` remove the rules.
+
+As a check for needless waits, 200 seeds also ran with kernels that are unsynchronized until their first reboot. None waited for ever. Six moved the time ahead, all after a reboot during `START_AHEAD`,
+where that variant's kernels vouch for wrong clocks, which the fault model excludes.
