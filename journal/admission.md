@@ -25,6 +25,8 @@ and which [demotion](demotion.md) limits to the first 9 s of an outage, and
 the same wait applies to a new group one of whose initial nodes is down. After 2 s the log names
 the missing nodes and the command. `confirm-disk` has the risk of a plain restart, for one start.
 
+The [freshness token](freshness-token.md) later removed that wait for every restart without a reboot.
+
 ## The rule
 
 Until all other voters have answered a query of this incarnation, a replica neither votes nor counts

@@ -9,7 +9,7 @@
 | It handed out jobs of slots that had moved away, or never served slots that it had received | Nothing compared its slot directory with the slot map | `SlotMapCheck` applies recorded moves that the log lacks. A move is recorded only after both logs have it, so an intact log is never affected |
 | Discarding an only replica's disk blocked all deployments for good | No leader existed to promote the new replica | Deployments do not wait for it. `confirm-disk --accept-data-loss` starts the group again in a new epoch |
 | A restored cluster took the metadata of a node with a later disk, lost instances and crashed | Both histories have the same cluster id, terms and replica ids | Each control leader begins a timeline with a random id. A node acts only on messages of recorded members, takes only metadata that continues its own, and exits if the leader's history is another (`HistoryFilter`) |
-| A copy of a one-node cluster led alone after the cluster had grown | The copy names no other node | A marker file has its own creation time in its name (`OriginMarker`). A copied directory without another member waits for `confirm-disk`, or for the cluster to contact it |
+| A copy of a one-node cluster led alone after the cluster had grown | The copy names no other node | A marker file has its own creation time in its name (`OriginMarker`). A copied directory without another member waits for `confirm-disk`, or for the cluster to contact it. [Replaced later](one-node-snapshot-serves-alone.md) |
 
 The only control replica of two nodes waits for the other node's metadata, and continues from that copy if it is newer than its log. Without this,
 timelines would have ended the intact node after every restore.

@@ -23,6 +23,9 @@ for group in ${@:-exhaustive walks removals}; do
       run_case 0 elections=2 writes=0 kills=1 moves=0 restores=1
       run_case 0 elections=0 writes=0 kills=0 moves=1 restores=1 changes=1
       run_case 0 elections=0 writes=0 kills=1 moves=2 restores=2
+      run_case 0 elections=0 writes=0 kills=0 moves=1 restores=1 changes=2
+      run_case 0 elections=1 writes=0 kills=1 moves=0 restores=0 changes=1 reboots=1
+      run_case 0 elections=0 writes=0 kills=0 moves=1 restores=1 nodes=5
       ;;
     walks)
       run_case 0 "${walk_budgets[@]}" nodes=3
@@ -36,7 +39,7 @@ for group in ${@:-exhaustive walks removals}; do
         run_case 1 "${walk_budgets[@]}" nodes=3 "$rule=0"
       done
       run_case 1 "${walk_budgets[@]}" nodes=4 spares=1 needs_all_configurations=0
-      for rule in forbids_start_term needs_corroboration needs_half_of_members; do
+      for rule in needs_corroboration needs_half_of_members; do
         run_case 1 "${walk_budgets[@]}" nodes=5 "$rule=0"
       done
       ;;

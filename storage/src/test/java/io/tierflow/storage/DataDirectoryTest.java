@@ -63,6 +63,7 @@ class DataDirectoryTest {
   void restartKeepsDiskIdAndData() {
     try (DataDirectory data = openDirectory(4)) {
       assertThat(data.getLogStorage().getDiskId()).isEqualTo(diskId).isNotZero();
+      assertThat(data.hasQuarantinedDisk()).isFalse();
       assertThat(data.getLogStorage().getRecoveredGroupIds()).containsExactly(1, 2);
       assertThat(data.getStateStorage().openStore(1).get(KEY)).isEqualTo(KEY);
       assertThat(data.getMetadataFiles().listFiles()).containsExactly("cluster");
@@ -282,6 +283,7 @@ class DataDirectoryTest {
   private void verifyQuarantine() {
     try (DataDirectory data = openDirectory(4)) {
       assertThat(data.getLogStorage().getDiskId()).isNotEqualTo(diskId);
+      assertThat(data.hasQuarantinedDisk()).isTrue();
       assertThat(data.getLogStorage().getRecoveredGroupIds()).isEmpty();
       assertThat(data.getStateStorage().openStore(1).get(KEY)).isNull();
       assertThat(data.getMetadataFiles().listFiles()).isEmpty();
