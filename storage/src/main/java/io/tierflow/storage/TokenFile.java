@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -135,7 +136,7 @@ final class TokenFile implements AutoCloseable {
       }
     } catch (NoSuchFileException _) {
       // Another node has deleted it.
-    } catch (IOException failure) {
+    } catch (IOException | InvalidPathException failure) {
       LOG.warn("Cannot check the freshness token {}: {}", path, failure.toString());
     }
   }

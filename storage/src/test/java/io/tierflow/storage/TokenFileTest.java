@@ -93,6 +93,14 @@ class TokenFileTest {
     assertThat(startNode("c")).isTrue();
   }
 
+  @Test
+  void malformedTokenOfAnotherNodePreventsNoStart() throws IOException {
+    Files.writeString(tokenDirectory.resolve("other.freshness"), "\n\0".repeat(100));
+    startNode("a");
+
+    assertThat(startNode("a")).isTrue();
+  }
+
   private List<Path> listTokens() throws IOException {
     try (Stream<Path> files = Files.list(tokenDirectory)) {
       return files.toList();
