@@ -102,5 +102,6 @@ The last three need a volume snapshot of exactly the moment of the move, and a m
 ## Tests
 
 `FreshnessTokenTest` replays the model's counterexamples, and fails under each patch. The faults `RETURN_TO_TOKEN`, `KILL` and `POWER_LOSS` are in the random runs.
-`LogTokenTest` kills a log at every file operation, and restores copies from those moments on two machines. `TokenRestartTest` and `TokenKillPointTest` run real processes.
+`LogTokenTest` kills a log at every file operation, and restores copies from those moments on two machines. `TokenRestartTest` runs real processes.
+`TokenKillPointTest`, with `-Dtierflow.killPoints=true`, kills one at 5 steps of the batch of a write, a vote and a catch-up, each with and without a restore. All 30 cases passed on the first run.
 The systemd unit's settings were not run under systemd.

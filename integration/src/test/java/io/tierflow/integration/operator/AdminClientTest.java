@@ -117,6 +117,11 @@ class AdminClientTest {
     var result = TestCluster.runCommand("status", "--address=[::1]:" + startServer("::1"));
 
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    ClusterView.Builder view = ClusterView.newBuilder();
+    view.getMetadataBuilder().setClusterId(7).addMembersBuilder();
+    String address = "--address=[::1]:" + startServer("::1", view);
+    result = TestCluster.runCommand("node", "confirm-disk", "--id=0", "--risk-data-loss", address);
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }
 
   @ParameterizedTest
