@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows one of the README's known issues. The test asserts the correct behaviour
- * and runs. It fails the build if it passes, or if it fails with another message.
+ * Marks a test that shows one of the known issues. The test asserts the correct behaviour and runs.
+ * It fails the build if it passes, or if it fails with another message.
  *
  * <p>Give the assertion that the bug violates a description with {@code as("...")}, and repeat that
  * text in {@link #message}, so that a broken set-up is not mistaken for the bug.

@@ -40,6 +40,6 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
       throw failure;
     }
     throw new AssertionError(
-        "The test passed: remove its @ExpectedFailure and its known issue in README.md");
+        "The test passed: remove its @ExpectedFailure and its row in the known issues");
   }
 }
