@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -172,9 +173,10 @@ final class NodeCommand {
       @Option(
               names = "--id",
               paramLabel = "N",
+              split = ",",
               required = true,
-              description = "The stopped node's id.")
-          int nodeId,
+              description = "The ids of the stopped nodes.")
+          List<Integer> nodeIds,
       @Option(
               names = "--accept-data-loss",
               description =
@@ -184,44 +186,48 @@ final class NodeCommand {
       throws InterruptedException {
     try (AdminClient client = connection.openClient()) {
       ClusterView view = client.getClusterView();
-      requireMember(view, nodeId);
       List<Integer> runningIds =
           view.getNodesList().stream().map(NodeStatus::getNodeId).sorted().toList();
-      if (runningIds.contains(nodeId)) {
-        throw new CommandException("Node " + nodeId + " is running; stop it first");
+      Set<Integer> groupIds = new TreeSet<>();
+      for (int nodeId : nodeIds) {
+        requireMember(view, nodeId);
+        if (runningIds.contains(nodeId)) {
+          throw new CommandException("Node " + nodeId + " is running; stop it first");
+        }
+        groupIds.addAll(RunningLeaders.findGroupsAwaitingNode(view, nodeId));
       }
-      List<Integer> groupIds = RunningLeaders.findGroupsAwaitingNode(view, nodeId);
+      String subject = nodeIds.size() == 1 ? "node " + nodeIds.getFirst() : "nodes " + nodeIds;
       if (groupIds.isEmpty()) {
         throw new CommandException(
-            "No group can continue without node %d: that requires a group without a leader, which has demoted another voter. Nothing has changed; see 'tierflow status'"
-                .formatted(nodeId));
+            "No group can continue without %s: that requires a group without a leader, which has demoted another voter. Nothing has changed; see 'tierflow status'"
+                .formatted(subject));
       }
-      for (Member member : view.getMetadata().getMembersList()) {
-        if (runningIds.contains(member.getNodeId())) {
+      for (int nodeId : nodeIds) {
+        ContinueWithoutRequest request =
+            ContinueWithoutRequest.newBuilder()
+                .setNodeId(nodeId)
+                .setAcceptsDataLoss(acceptsDataLoss)
+                .build();
+        for (int runningId : runningIds) {
           AdminClient.requireSuccess(
               client.callNode(
-                  getGrpcAddress(view, member),
+                  getGrpcAddress(view, requireMember(view, runningId)),
                   AdminService.CONTINUE_WITHOUT,
-                  ContinueWithoutRequest.newBuilder()
-                      .setNodeId(nodeId)
-                      .setAcceptsDataLoss(acceptsDataLoss)
-                      .build(),
+                  request,
                   CONFIRM_TIMEOUT_MILLIS));
         }
       }
       if (!acceptsDataLoss) {
-        requireMajorities(view, groupIds, nodeId);
+        nodeIds.forEach(nodeId ->
+            requireMajorities(view, RunningLeaders.findGroupsAwaitingNode(view, nodeId), nodeId));
       }
-      List<Integer> leaderlessIds = awaitLeaders(client, groupIds);
+      List<Integer> leaderlessIds = awaitLeaders(client, List.copyOf(groupIds));
       if (!leaderlessIds.isEmpty()) {
         throw new CommandException(
-            "Nodes %s have accepted that node %d is stopped, but groups %s still have no leader. Keep it stopped; 'tierflow status' names what else they need"
-                .formatted(runningIds, nodeId, leaderlessIds));
+            "Nodes %s have accepted the stop of %s, but groups %s still have no leader. Do not undo the stop; 'tierflow status' names what else they need"
+                .formatted(runningIds, subject, leaderlessIds));
       }
-      command
-          .commandLine()
-          .getOut()
-          .println("Groups " + groupIds + " continue without node " + nodeId);
+      command.commandLine().getOut().println("Groups " + groupIds + " continue without " + subject);
     }
   }
 

@@ -11,6 +11,7 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,45 @@ class ZoneOutageTest {
         .forEach(machine -> machine.stop(Termination.POWER_LOSS));
 
     assertThat(scenario.getLeader(Scenario.CONTROL_GROUP_ID).getNodeId()).isIn(4, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusProposesTheTimeConfirmationOnlyAfterAPowerLossOfAllNodes(boolean hitsAllNodes) {
+    Scenario scenario = new Scenario(1, ClusterSettings.createDefault(6, 3).withZoneCount(3));
+    List<Integer> rebootedIds = hitsAllNodes ? List.of(1, 2, 4, 5) : List.of(1);
+    Stream.concat(Stream.of(0, 3), rebootedIds.stream())
+        .forEach(nodeId -> scenario.cluster.getMachine(nodeId).stop(Termination.POWER_LOSS));
+    rebootedIds.forEach(nodeId -> scenario.cluster.getMachine(nodeId).start());
+    scenario.runForMillis(5_000);
+
+    String problems = scenario.getStatusProblems(scenario.cluster.getMachine(2));
+
+    assertThat(problems).contains("cluster confirm --disks'").doesNotContain("is catching up");
+    assertThat(problems.contains("cluster confirm --disks --time'")).isEqualTo(hitsAllNodes);
+  }
+
+  @Test
+  void statusNamesOneCommandIfAZoneIsLostDuringAReboot() {
+    Scenario scenario = new Scenario(1, ClusterSettings.createDefault(6, 4).withZoneCount(3));
+    Machine rebooted = scenario.cluster.getMachine(1);
+    rebooted.stop(Termination.POWER_LOSS);
+    scenario.runForMillis(15_000);
+    scenario
+        .cluster
+        .getZoneMachines("zone0")
+        .forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    rebooted.start();
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.getStatusProblems(rebooted))
+        .contains("continue-without --id 0,3'")
+        .doesNotContain("confirm");
+    for (int lostId : List.of(0, 3)) {
+      scenario.cluster.getRunningNodes().forEach(node -> node.continueWithout(lostId));
+    }
+
+    IntStream.rangeClosed(0, 4).forEach(scenario::getLeader);
   }
 
   /** Readiness does not wait for such a group. */

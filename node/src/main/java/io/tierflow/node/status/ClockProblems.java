@@ -2,6 +2,7 @@ package io.tierflow.node.status;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.NodeStatus.UnverifiedTime;
 import io.tierflow.runtime.WallClock;
@@ -56,6 +57,33 @@ final class ClockProblems {
                 + " minutes")
         .ifPresent(problems::add);
     return problems;
+  }
+
+  /**
+   * Names the one command that ends both waits after a power loss from which a node is missing.
+   * Only a leader reports an unverified downtime, so it is presumed where all nodes wait for
+   * admission.
+   */
+  static Optional<String> describePowerLoss(ClusterView view) {
+    List<NodeStatus> nodes = view.getNodesList();
+    long waitingCount =
+        nodes.stream()
+            .filter(node ->
+                node.getReplicasList().stream().anyMatch(StatusDocument::isAwaitingAdmission))
+            .count();
+    boolean hasUnverifiedDowntime =
+        nodes.stream()
+            .flatMap(node -> node.getUnverifiedTimesList().stream())
+            .anyMatch(UnverifiedTime::getIsDowntime);
+    if (waitingCount == 0
+        || nodes.size() >= view.getMetadata().getMembersCount()
+        || (waitingCount < nodes.size() && !hasUnverifiedDowntime)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "The running nodes have no evidence of their disks and downtime, as after a power loss. Start the others. If they cannot return, no disk was restored from a copy and the time is %s, run 'tierflow cluster confirm --disks --time'"
+            .formatted(
+                Instant.ofEpochMilli(getMedianMillis(nodes)).truncatedTo(ChronoUnit.SECONDS)));
   }
 
   private static Optional<String> describeUnverifiedTime(

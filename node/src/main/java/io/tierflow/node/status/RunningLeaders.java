@@ -54,11 +54,14 @@ public final class RunningLeaders {
   }
 
   private static Configuration getElectionConfiguration(ClusterView view, int groupId) {
-    return Configurations.includeDemoted(
-        streamReplicas(view)
-            .filter(replica -> replica.getGroupId() == groupId)
-            .map(NodeStatus.Replica::getConfiguration)
-            .reduce(Configuration.getDefaultInstance(), Configurations::selectNewer));
+    return Configurations.includeDemoted(getNewestConfiguration(view, groupId));
+  }
+
+  static Configuration getNewestConfiguration(ClusterView view, int groupId) {
+    return streamReplicas(view)
+        .filter(replica -> replica.getGroupId() == groupId)
+        .map(NodeStatus.Replica::getConfiguration)
+        .reduce(Configuration.getDefaultInstance(), Configurations::selectNewer);
   }
 
   /** Whether one of the group's two voters cannot read its store, and thus needs the other. */

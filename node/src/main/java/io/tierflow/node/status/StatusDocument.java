@@ -1,7 +1,5 @@
 package io.tierflow.node.status;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,6 +21,7 @@ import io.tierflow.raft.host.ReplicaHost;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ public final class StatusDocument {
       "If no other node can return, run 'tierflow cluster confirm --disks', which loses acknowledged data if a disk was restored from a copy";
 
   private final ClusterView view;
+  private final MissingVoters missingVoters;
   private final ObjectNode root = JsonNodeFactory.instance.objectNode();
   private final ArrayNode problems = root.arrayNode();
   private final ArrayNode catchUps = root.arrayNode();
@@ -40,6 +40,7 @@ public final class StatusDocument {
 
   private StatusDocument(ClusterView view) {
     this.view = view;
+    missingVoters = new MissingVoters(view);
     view.getNodesList().forEach(status -> statusByNodeId.put(status.getNodeId(), status));
   }
 
@@ -60,6 +61,7 @@ public final class StatusDocument {
       problems.add(
           "The control group did not answer; deployments and topology changes wait, and this node's copy of the record may be outdated");
     }
+    ClockProblems.describePowerLoss(view).ifPresent(problems::add);
     view.getNodesList()
         .forEach(node -> DivergedNodes.describeConflict(view, node).ifPresent(problems::add));
     metadata.getMembersList().forEach(member -> renderMember(member, nodes.addObject()));
@@ -333,6 +335,7 @@ public final class StatusDocument {
     String subject = "%s: the replica on node %d".formatted(formatGroup(group), nodeId);
     NodeStatus status = statusByNodeId.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
     boolean isWaiting = isAwaitingAdmission(replica);
+    Optional<String> missingQuorum = missingVoters.describeMissingQuorum(replica);
     if (replica.getHasLostEntries()
         && !isWaiting
         && Groups.getNodeIds(group.getCommitted()).equals(List.of(nodeId))) {
@@ -353,66 +356,20 @@ public final class StatusDocument {
           "%s awaits admission by the cluster's record, because it is the only one. Start any nodes that are down. %s"
               .formatted(subject, CONFIRMATION_ADVICE));
     } else if (isWaiting) {
+      String advice =
+          missingVoters.isDemotedWithoutLeader(nodeId, group.getGroupId())
+              ? "It is demoted, so the group needs its voters first"
+              : CONFIRMATION_ADVICE;
       problems.add(
           "%s awaits admission by nodes %s. Start them. %s"
-              .formatted(subject, replica.getAwaitedNodeIdsList(), CONFIRMATION_ADVICE));
-    } else if (!replica.getCaughtUp() && findLostPartner(replica) != null) {
-      problems.add(
-          subject
-              + describeLostPartner(group.getGroupId(), requireNonNull(findLostPartner(replica))));
-    } else if (!replica.getCaughtUp() && lacksQuorum(replica)) {
-      problems.add(
-          "%s has no quorum, because its voters on nodes %s do not answer. Start them"
-              .formatted(subject, findSilentVoters(replica)));
+              .formatted(subject, replica.getAwaitedNodeIdsList(), advice));
+    } else if (missingQuorum.isPresent()) {
+      problems.add(subject + missingQuorum.get());
     } else if (!replica.getAdmitted()
         || !replica.getCaughtUp()
         || !replica.getVoterNodeIdsList().contains(nodeId)) {
       problems.add(subject + " is catching up: " + renderCatchUp(nodeId, replica, commitIndex));
     }
-  }
-
-  private String describeLostPartner(int groupId, int nodeId) {
-    String command = "tierflow node continue-without --id " + nodeId;
-    String problem = " has no quorum without node " + nodeId;
-    if (RunningLeaders.hasRunningMajority(view, groupId)) {
-      return "%s. Start it or, if it cannot return, run '%s'".formatted(problem, command);
-    }
-    if (RunningLeaders.hasUnreadableSurvivor(view, groupId)) {
-      return "%s, and the surviving voter's store is unreadable. Start node %d"
-          .formatted(problem, nodeId);
-    }
-    List<Integer> stoppedIds = RunningLeaders.findStoppedReplicaNodes(view, groupId, nodeId);
-    return stoppedIds.isEmpty()
-        ? "%s. Start it or, if it cannot return, run '%s --accept-data-loss'"
-            .formatted(problem, command)
-        : "%s. Start it or, if it cannot return, start nodes %s and run '%s'. Without those, add --accept-data-loss"
-            .formatted(problem, stoppedIds, command);
-  }
-
-  private boolean lacksQuorum(NodeStatus.Replica replica) {
-    return 2 * findSilentVoters(replica).size() > replica.getVoterNodeIdsCount();
-  }
-
-  private List<Integer> findSilentVoters(NodeStatus.Replica replica) {
-    return replica.getVoterNodeIdsList().stream()
-        .filter(nodeId -> !statusByNodeId.containsKey(nodeId))
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  /** Returns a node that has not answered, and whose exclusion would give the group a quorum. */
-  private @Nullable Integer findLostPartner(NodeStatus.Replica replica) {
-    List<Integer> voterIds = replica.getVoterNodeIdsList();
-    long presentCount =
-        statusByNodeId.values().stream()
-            .filter(status -> voterIds.contains(status.getNodeId()))
-            .flatMap(status -> status.getReplicasList().stream())
-            .filter(other -> other.getGroupId() == replica.getGroupId() && other.getAdmitted())
-            .count();
-    boolean isTie = replica.getAdmitted() && 2 * presentCount == voterIds.size();
-    return (isTie ? voterIds : replica.getRequiredNodeIdsList())
-        .stream().filter(nodeId -> !statusByNodeId.containsKey(nodeId)).findFirst().orElse(null);
   }
 
   /** Adds the progress of {@code replica} to the document, and returns its description. */
