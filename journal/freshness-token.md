@@ -59,7 +59,7 @@ Besides lost entries and two leaders, it reports any admission by a token after 
 | Exhaustive, 5 replicas | 1 move and 1 restore | No violation in 1.8 million states |
 | Random walks: 3 and 5 replicas, and 3 with 1 or 2 spare nodes | 3 million each, with up to 8 elections, 6 changes, 5 kills, 5 moves and 5 restores | No violation in 8.3 million admissions by token |
 
-It omits delayed messages, snapshots, `continue-without`, the refresh of answers and the rule for a wiped partner. For five replicas its evidence is the walks, not a proof.
+It omits delayed messages, snapshots, `continue-without` and the refresh of answers. For five replicas its evidence is the walks, not a proof.
 
 ### Wrong guesses
 
@@ -68,12 +68,15 @@ It omits delayed messages, snapshots, `continue-without`, the refresh of answers
 - Uniform random steps missed several removals, such as `demotion`. Walks that run whole admissions and changes, and omit a few of their steps, find all in the table. They find the removal of the start term only with some weights.
 - A voter first dropped the query whose revocation was not yet synced, and the asker repeated it 50 ms later. That changed the outcome of a scripted election, so the voter now answers after the sync.
 - Records were first requested on ticks only, which took up to three. A test that killed a node 115 ms after the cluster's creation found none.
-- With a wiped partner, the demoted replica was admitted first, dropped its records, and so could no longer vouch for the survivor.
 
 ## A wiped partner
 
-C is demoted, B is wiped, and A restarts. No voter can vouch for A, and B's empty answer does not count, because B might have been replaced long ago. A now counts it if the absent voters exhaust the limit of damaged disks,
-and every other replica, here C, has a record of A's token. That gives up the third history below. Counting the answer without a token would lose writes after any restore.
+C is demoted, B is wiped, and A restarts. No voter can vouch for A, and B's empty answer does not count, because B might have been replaced long ago. The control group then waits for `cluster confirm --disks`.
+
+I built a rule for it (commit fd2eb976): A counts the empty answer if the absent voters exhaust the limit of damaged disks, and every other replica, here C, has a record of A's token. It ended that wait on real processes, in 47 s for the whole scenario.
+It also has a twin within the fault model, with no statement of an operator: C is demoted and hears nothing, A moves, and D replaces B. B is wiped, A returns to its old disk and token, and D is cut off. A, B and C have the same disks, tokens and messages in both.
+I first listed that history as outside the fault model, because it is so unlikely. That weakened a promise to save a command, so the rule was removed.
+`FreshnessTokenTest.diskThatReturnsToItsOldTokenIsNotTrustedBesideAReplacedAndWipedPartner` fails with it.
 
 ## One-node clusters
 
@@ -94,10 +97,10 @@ Each history has a twin in which the disk is intact, and in which the running no
 | --- | --- |
 | A and B commit without C. B is restored and reboots, A is down, and an operator confirms B | The same without that commit. This is the only case for which the command exists |
 | B moves while C is cut off, is confirmed there, and commits with A. It returns to its old disk and token, A is down, and C vouches | B is killed, and A fails |
-| C is demoted and hears nothing. A moves, and D replaces B. B is wiped, A returns to its old disk and token, and D is cut off | B is wiped, and A is killed |
 | The only member moves, is confirmed, grows and returns to its old disk and token, while the others are silent | It is killed |
 
-The last three need a volume snapshot of exactly the moment of the move, and a machine that has not rebooted since. The third was safe before, at the price of an operator's command in its twin.
+The last two need a confirmation, a volume snapshot of exactly the moment of the move, and a first machine that has not rebooted since. The second is new with the token: without one, B waited for A in both twins.
+Its confirmation is truthful, but leaves a record that no node can revoke. The commands therefore tell the operator to delete the token on the first machine.
 
 ## Tests
 

@@ -9,4 +9,4 @@
 **Fix.** The [freshness token](../freshness-token.md) makes it unnecessary after a crash, and refuses it for a disk that was restored without a reboot. `status` proposes the missing node first and names the risk,
 and `confirm-disk` needs `--risk-data-loss`. [What remains](../freshness-token.md#what-no-node-can-detect) is in the fault model.
 
-**Test.** `FreshnessTokenTest.confirmDiskIsRefusedForACopyWhoseOnlyWitnessIsDownUnlessItsMachineHasRebooted`, `TokenRestartTest`, `OperatorCommandsTest.confirmDiskReachesOnlyTheNamedNode`.
+**Test.** `FreshnessTokenTest.confirmDiskIsRefusedForACopyWhoseOnlyWitnessIsDownUnlessItsMachineHasRebooted`, `TokenRestartTest`.

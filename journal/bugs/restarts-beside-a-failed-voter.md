@@ -15,7 +15,7 @@ know that no other process of B ran in between.
 
 ## Not removable
 
-These arguments use only what is on the disks. The [freshness token](../freshness-token.md) later removed the first and the third case, unless the machine reboots.
+These arguments use only what is on the disks. The [freshness token](../freshness-token.md) later removed the first case, unless the machine reboots.
 
 Each case has a twin within the fault model, in which the running nodes have the same disks and receive the same messages, and serving loses an acknowledged write.
 

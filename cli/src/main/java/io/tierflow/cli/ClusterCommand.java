@@ -92,7 +92,7 @@ final class ClusterCommand {
     output.println(
         nodeIds.isEmpty()
             ? "No replica awaits admission, so no disk was confirmed"
-            : "The waiting replicas of nodes %s trust their disks. If one was restored from a copy, acknowledged data can be lost"
+            : "The waiting replicas of nodes %s trust their disks. If one was restored from a copy, acknowledged data can be lost. If one of these nodes has moved, delete its freshness token on the earlier machine"
                 .formatted(nodeIds));
   }
 

@@ -12,7 +12,8 @@ import java.util.Map;
 /** Tells nodes that their disks are no old copies. Each refuses if it has evidence against that. */
 final class DiskConfirmation {
   static final String RISK =
-      "If a disk was restored from a copy, this loses acknowledged data. Starting the nodes that are down has no such risk.";
+      "If a disk was restored from a copy, this loses acknowledged data. Starting the nodes that are down has no such risk."
+          + " If a node has moved, first delete its freshness token on the earlier machine, where a restored snapshot could otherwise be trusted.";
 
   private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -45,6 +46,16 @@ final class DiskConfirmation {
           String.join("\n", failures) + "\nAny other waiting disk is confirmed");
     }
     return List.copyOf(addressByNodeId.keySet());
+  }
+
+  /** For a command that has not accepted the risk. */
+  static void requireAdmitted(ClusterView view, int nodeId) {
+    if (view.getNodesList().stream()
+        .noneMatch(node -> node.getNodeId() == nodeId && isAdmitted(node))) {
+      throw new CommandException(
+          "No node can verify this statement. %s To confirm the disk anyway, add --risk-data-loss"
+              .formatted(RISK));
+    }
   }
 
   static boolean hasWaitingReplica(ClusterView view) {

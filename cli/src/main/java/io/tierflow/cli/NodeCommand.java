@@ -238,7 +238,9 @@ final class NodeCommand {
   void confirmDisk(
       @Option(names = "--id", paramLabel = "N", required = true, description = "The node's id.")
           int nodeId,
-      @Option(names = "--risk-data-loss", description = "Required. " + DiskConfirmation.RISK)
+      @Option(
+              names = "--risk-data-loss",
+              description = "Required for a node that waits. " + DiskConfirmation.RISK)
           boolean risksDataLoss,
       @Option(
               names = "--accept-data-loss",
@@ -246,16 +248,16 @@ final class NodeCommand {
                   "Instead of --risk-data-loss: continue although the disk is known to be old or empty. A partition whose only replica is lost starts again without its data.")
           boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
-    if (!risksDataLoss && !acceptsDataLoss) {
-      throw new CommandException(
-          "No node can verify this statement. %s To confirm the disk anyway, add --risk-data-loss"
-              .formatted(DiskConfirmation.RISK));
-    }
     try (AdminClient client = connection.openClient()) {
       AdminClient.Answer<ClusterView> answer =
           client.queryMember(ClusterViewRequest.getDefaultInstance());
       ClusterView view = answer.response();
       Member member = requireMember(view, nodeId);
+      if (!risksDataLoss && !acceptsDataLoss) {
+        DiskConfirmation.requireAdmitted(view, nodeId);
+        command.commandLine().getOut().println("Node " + nodeId + " awaits no confirmation");
+        return;
+      }
       // The only member has answered itself, possibly through a forwarded port.
       boolean isOnlyMember = view.getMetadata().getMembersCount() == 1;
       DiskConfirmation.confirmDisk(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.control.state.Groups;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -238,34 +239,16 @@ class FreshnessTokenTest {
   /** C knows only the joint configuration that replaces it by D, which B's disk does not know. */
   @Test
   void replacedVoterDoesNotFormAQuorumOfVouchers() {
-    scenario = new Scenario(1, 4, 1);
-    nodeA = scenario.getLeader(PARTITION_ID);
-    nodeB = scenario.getFollowers(PARTITION_ID).getLast();
-    nodeC = scenario.getFollowers(PARTITION_ID).getFirst();
-    scenario.runForMillis(1_000);
-    // C gets no metadata, so it must not lead the control group.
-    scenario.dropMessages(envelope ->
-        envelope.getRaft().getGroupId() == Scenario.CONTROL_GROUP_ID
-            && envelope.getRaft().hasVoteRequest()
-            && isFrom(nodeC, envelope.getRaft()));
-    assertThat(scenario.getLeader(Scenario.CONTROL_GROUP_ID)).isNotSameAs(nodeC);
+    startClusterWithSpareNode();
     MachineDisk backup = nodeB.getDisk().createCopy();
     dropMessagesTo(nodeB, message -> message.getGroupId() == PARTITION_ID && message.hasAppend());
-    scenario.network.addFilter((_, to, envelope) ->
-        to == nodeC.getNodeId() && envelope.hasControl()
-            ? SimulatedNetwork.Filter.DROP
-            : SimulatedNetwork.Filter.PASS);
     dropMessagesTo(
         nodeC,
         message ->
             message.getGroupId() == PARTITION_ID
                 && !message.hasAdmissionQuery()
                 && nodeC.getNode().findReplica(PARTITION_ID).voters().size() == 4);
-    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(nodeC.getNodeId()));
-    scenario.cluster.waitUntil(
-        "the replacement",
-        () -> !Groups.isHostedBy(scenario.getGroup(PARTITION_ID), nodeC.getNodeId()),
-        Scenario.TIMEOUT);
+    replaceReplica(nodeC);
     scenario.isolateMachine(nodeC);
     MachineDisk snapshot = moveNode(nodeB);
     assertThat(nodeB.getNode().findReplica(PARTITION_ID).admitted()).isTrue();
@@ -337,30 +320,74 @@ class FreshnessTokenTest {
     assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
   }
 
-  /** Without C's record, the wiped B could be a replica that the group has long replaced. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void partnerOfAWipedVoterNeedsItsTokenAndTheRecordOfTheDemotedReplica(boolean keepsToken) {
+  /** A cannot tell this history from that of the next test. */
+  @Test
+  void partnerOfAWipedVoterServesAfterOneConfirmation() {
     startCluster(3);
     nodeC.stop(Termination.KILL);
     scenario.runForMillis(DEMOTION_MILLIS);
     scenario.writeRegister(nodeA, registerKey, 1);
     Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
     nodeB.getDisk().wipe();
-    if (!keepsToken) {
-      nodeA.getDisk().discardToken();
-    }
-
     scenario.cluster.getMachines().forEach(Machine::start);
     scenario.runForMillis(10_000);
+    assertThat(scenario.getStatusProblems(nodeA)).contains("cluster confirm --disks");
 
-    assertThat(nodeA.getNode().getReplicas())
-        .isNotEmpty()
-        .allMatch(replica -> replica.admitted() == keepsToken);
-    if (keepsToken) {
-      assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
-      scenario.finishAndVerify();
+    ConfirmDiskRequest request =
+        ConfirmDiskRequest.newBuilder().setIsOnlyForWaitingReplicas(true).build();
+    for (Machine machine : scenario.cluster.getMachines()) {
+      assertThat(scenario.waitForResult(machine.getNode().confirmDisk(request)).getErrorMessage())
+          .isEmpty();
     }
+
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify();
+  }
+
+  /** C is demoted and hears nothing, so it still has a record of A's old token. */
+  @Test
+  void diskThatReturnsToItsOldTokenIsNotTrustedBesideAReplacedAndWipedPartner() {
+    startClusterWithSpareNode();
+    dropMessagesTo(nodeC, message -> message.getGroupId() == PARTITION_ID);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    MachineDisk snapshot = moveNode(nodeA);
+    replaceReplica(nodeB);
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().wipe();
+    returnNode(nodeA, snapshot);
+    removeFilters();
+
+    Stream.of(nodeA, nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(10_000);
+
+    assertThat(nodeA.getNode().findReplica(PARTITION_ID).admitted()).isFalse();
+  }
+
+  /** C gets no further metadata. */
+  private void startClusterWithSpareNode() {
+    scenario = new Scenario(1, 4, 1);
+    nodeA = scenario.getLeader(PARTITION_ID);
+    nodeB = scenario.getFollowers(PARTITION_ID).getLast();
+    nodeC = scenario.getFollowers(PARTITION_ID).getFirst();
+    scenario.runForMillis(1_000);
+    // C gets no metadata, so it must not lead the control group.
+    scenario.dropMessages(envelope ->
+        envelope.getRaft().getGroupId() == Scenario.CONTROL_GROUP_ID
+            && envelope.getRaft().hasVoteRequest()
+            && isFrom(nodeC, envelope.getRaft()));
+    assertThat(scenario.getLeader(Scenario.CONTROL_GROUP_ID)).isNotSameAs(nodeC);
+    scenario.network.addFilter((_, to, envelope) ->
+        to == nodeC.getNodeId() && envelope.hasControl()
+            ? SimulatedNetwork.Filter.DROP
+            : SimulatedNetwork.Filter.PASS);
+  }
+
+  private void replaceReplica(Machine machine) {
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(machine.getNodeId()));
+    scenario.cluster.waitUntil(
+        "the replacement",
+        () -> !Groups.isHostedBy(scenario.getGroup(PARTITION_ID), machine.getNodeId()),
+        Scenario.TIMEOUT);
   }
 
   /** Commits a write without C, and then starts B, which {@code fault} prepares, beside C alone. */

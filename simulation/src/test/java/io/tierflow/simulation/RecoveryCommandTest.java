@@ -427,7 +427,7 @@ class RecoveryCommandTest {
 
   @Test
   @ExpectedFailure(message = "leader of the partition")
-  void threeNodesServeAfterADemotionAWipeAndAReboot() {
+  void threeNodesServeAfterADemotionAWipeAndARestart() {
     wipeAndRestartAfterDemotion();
     assertLeaderAfterOutage("cluster confirm --disks");
   }

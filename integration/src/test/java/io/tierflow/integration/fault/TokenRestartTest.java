@@ -31,6 +31,8 @@ class TokenRestartTest {
       cluster.startNode(0);
       cluster.startNode(2);
       cluster.waitForProblem(0, "node 2 awaits admission by nodes [1]. Start them");
+      assertThat(cluster.runCommand("node", "confirm-disk", "--id=2").errorOutput())
+          .contains("loses acknowledged data", "add --risk-data-loss");
       CommandResult result = cluster.runCommand("cluster", "confirm", "--disks");
 
       assertThat(result.output()).as(result.errorOutput()).contains("[0, 2]", "data can be lost");

@@ -106,7 +106,7 @@ class OperatorCommandsTest {
 
       assertThat(response.getErrorMessage())
           .contains("node 0 answers at the recorded address of node 1");
-      assertFailure(runCommand(cluster, "node", "confirm-disk", "--id=0"), "--risk-data-loss");
+      assertSuccess(runCommand(cluster, "node", "confirm-disk", "--id=0"));
       assertSuccess(runCommand(cluster, "node", "confirm-disk", "--id=0", "--risk-data-loss"));
     }
   }

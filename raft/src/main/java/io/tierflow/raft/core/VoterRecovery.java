@@ -290,8 +290,7 @@ final class VoterRecovery {
         && !(isAbsent(member)
             && isVoterInAnyConfiguration(member)
             && isBlockedByAbsence()
-            && !isIntactByRecord()
-            && !isIntactByToken());
+            && !isIntactByRecord());
   }
 
   private boolean isVoterInAnyConfiguration(ReplicaId member) {
@@ -321,22 +320,6 @@ final class VoterRecovery {
         && startTerm >= replica.record.getLeaderTerm()
         && recorded.containsAll(absent)
         && absent.size() == (recorded.size() - 1) / 2;
-  }
-
-  /**
-   * The absent voters exhaust the limit of damaged disks, and all other replicas know this token.
-   * Unlike a quorum of vouchers, that does not exclude every history: see docs/guarantees.md.
-   */
-  private boolean isIntactByToken() {
-    return getPossibleConfigurations().stream()
-        .allMatch(configuration -> {
-          List<ReplicaId> others =
-              Configurations.getAllMembers(configuration).stream()
-                  .filter(member -> !member.equals(replica.id) && !vouchers.isVoucher(member))
-                  .toList();
-          return others.size() == Vouchers.getMaxDamagedCount(configuration)
-              && others.stream().allMatch(this::isAbsent);
-        });
   }
 
   private boolean isAbsent(ReplicaId member) {
@@ -474,11 +457,8 @@ final class VoterRecovery {
       if (getRequiredReplicas().stream()
           .allMatch(
               voter -> isFromPreviousIncarnation(voter, requireNonNull(answers.get(voter))))) {
-        if (!isIntactByToken()) {
-          revokeUnverifiedTokens();
-        }
         answers.keySet().retainAll(getRequiredReplicas());
-        completeAdmission("all other voters answered");
+        admitReplica("all other voters answered");
       } else {
         startRound();
       }

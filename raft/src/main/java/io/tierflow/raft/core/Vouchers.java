@@ -31,10 +31,6 @@ final class Vouchers {
     }
   }
 
-  boolean isVoucher(ReplicaId peer) {
-    return answerByVoucher.containsKey(peer);
-  }
-
   /** {@code configurations} are the newest committed one, and then all that may follow it. */
   boolean hasQuorum(List<Configuration> configurations) {
     return hasQuorumOf(configurations, _ -> true);
@@ -69,7 +65,7 @@ final class Vouchers {
   }
 
   /** The fault model: fewer than half of the replicas, demoted ones included. */
-  static int getMaxDamagedCount(Configuration configuration) {
+  private static int getMaxDamagedCount(Configuration configuration) {
     return (Configurations.getRankedMembers(configuration).size() - 1) / 2;
   }
 }

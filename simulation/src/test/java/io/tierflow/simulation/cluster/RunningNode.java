@@ -86,9 +86,11 @@ public record RunningNode(
 
   /** The list receives the response. */
   public List<ControlResponse> confirmDisk(boolean acceptsDataLoss) {
+    return confirmDisk(ConfirmDiskRequest.newBuilder().setAcceptsDataLoss(acceptsDataLoss).build());
+  }
+
+  public List<ControlResponse> confirmDisk(ConfirmDiskRequest request) {
     List<ControlResponse> responses = new ArrayList<>();
-    ConfirmDiskRequest request =
-        ConfirmDiskRequest.newBuilder().setAcceptsDataLoss(acceptsDataLoss).build();
     loop.execute(() -> core.getRecoveryCommands().confirmDisk(request, responses::add));
     return responses;
   }
