@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -23,11 +25,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group with the leader A and the followers B and C, of which C falls silent. */
 @Tag("simulation")
+@WithAndWithoutTokens
 class DemotionTest {
   private static final int PARTITION_ID = 1;
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);
 
-  private final Scenario scenario = new Scenario(1, 3, 1).disableTokens();
+  @Parameter boolean keepsTokens;
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
@@ -38,6 +43,11 @@ class DemotionTest {
     OLD_COPY,
     EMPTY_DISK,
     BOTH_VOTERS
+  }
+
+  @BeforeEach
+  void configureTokens() {
+    scenario.setKeepsTokens(keepsTokens);
   }
 
   @ParameterizedTest
@@ -84,7 +94,7 @@ class DemotionTest {
   /** With many groups and returns, some leader reports while the promotion is in progress. */
   @Test
   void returningVoterKeepsItsReplicas() {
-    Scenario large = new Scenario(2, 3, 24).disableTokens();
+    Scenario large = new Scenario(2, 3, 24).setKeepsTokens(keepsTokens);
     for (int absence = 0; absence < 6; absence++) {
       Machine machine = large.cluster.getMachine(absence % 3);
       machine.stop(Termination.KILL);

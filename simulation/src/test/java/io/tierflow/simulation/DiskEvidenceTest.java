@@ -11,19 +11,29 @@ import io.tierflow.simulation.cluster.MachineDisk;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.api.Test;
 
 /** What {@code confirm-disk} knows about the disk of B, in a group with the leader A. */
 @Tag("simulation")
+@WithAndWithoutTokens
 class DiskEvidenceTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;
 
-  private final Scenario scenario = new Scenario(1, 3, 1).disableTokens();
+  @Parameter boolean keepsTokens;
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
   private final long registerKey = scenario.createRegister();
+
+  @BeforeEach
+  void configureTokens() {
+    scenario.setKeepsTokens(keepsTokens);
+  }
 
   @Test
   void confirmDiskIsRefusedForAWipedNodeWithoutMetadata() {
@@ -90,6 +100,7 @@ class DiskEvidenceTest {
   @Test
   @ExpectedFailure(message = "refusal of the disk that has caught up")
   void confirmDiskAcceptsACopyThatCrashesDirectlyAfterItsCatchUp() {
+    scenario.disableTokens();
     nodeB.stop(Termination.KILL);
     MachineDisk backup = nodeB.getDisk().createCopy();
     nodeB.start();

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,15 +32,23 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Outages of a group with the leader A and the followers B and C, and the commands that end them.
  */
 @Tag("simulation")
+@WithAndWithoutTokens
 class RecoveryCommandTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;
 
-  private final Scenario scenario = new Scenario(1, 3, 1).disableTokens();
+  @Parameter boolean keepsTokens;
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
   private final long registerKey = scenario.createRegister();
+
+  @BeforeEach
+  void configureTokens() {
+    scenario.setKeepsTokens(keepsTokens);
+  }
 
   @Test
   void confirmDiskIsRefusedForACopyThatLacksEntriesWhichAPeerHasSeenOnIt() {
@@ -393,7 +403,7 @@ class RecoveryCommandTest {
 
   @Test
   void partitionServesAfterAWipeAndARestartIfTheControlGroupConfirmsItsReplicas() {
-    Scenario large = new Scenario(1, 8, 8).disableTokens();
+    Scenario large = new Scenario(1, 8, 8).setKeepsTokens(keepsTokens);
     List<Integer> controlIds = Groups.getNodeIds(large.getGroup(0).getCommitted());
     Group group =
         large.cluster.getActiveGroups().stream()
@@ -420,6 +430,7 @@ class RecoveryCommandTest {
   @Test
   @ExpectedFailure(message = "leader of the partition")
   void groupServesAfterARebootThatPrecedesADemotion() {
+    scenario.disableTokens();
     Stream.of(nodeC, nodeB).forEach(machine -> machine.stop(Termination.KILL));
     nodeB.start();
     assertLeaderAfterOutage("cluster confirm --disks");

@@ -15,14 +15,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.api.Test;
 
 /** The replacement of voter B by D in a group ABC, whose leader A has its disk rolled back. */
 @Tag("simulation")
+@WithAndWithoutTokens
 class ReplacementTest {
   private static final int PARTITION_ID = 1;
 
-  private final Scenario scenario = new Scenario(1, 4, 1).disableTokens();
+  @Parameter boolean keepsTokens;
+
+  private final Scenario scenario = new Scenario(1, 4, 1);
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
@@ -31,6 +36,11 @@ class ReplacementTest {
           .filter(machine -> machine.getNode().findReplica(PARTITION_ID) == null)
           .findFirst()
           .orElseThrow();
+
+  @BeforeEach
+  void configureTokens() {
+    scenario.setKeepsTokens(keepsTokens);
+  }
 
   @Test
   void voterThatForgotItsVoteForTheNewReplicaElectsNoSecondLeader() {

@@ -76,6 +76,11 @@ final class Scenario {
     return this;
   }
 
+  /** See {@link WithAndWithoutTokens}. */
+  Scenario setKeepsTokens(boolean keepsTokens) {
+    return keepsTokens ? this : disableTokens();
+  }
+
   void runForMillis(long millis) {
     cluster.runFor(Duration.ofMillis(millis));
   }

@@ -14,15 +14,19 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups whose voters differ from the replicas that the control group has recorded. */
 @Tag("simulation")
+@WithAndWithoutTokens
 class VoterSetTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;
+
+  @Parameter boolean keepsTokens;
 
   @Test
   void fiveReplicasSurviveADemotionAndTwoErasedDisks() {
@@ -168,12 +172,12 @@ class VoterSetTest {
         .isEqualTo(replicas);
   }
 
-  private static Scenario createScenario(int nodeCount, int partitionCount, int replicationFactor) {
+  private Scenario createScenario(int nodeCount, int partitionCount, int replicationFactor) {
     return new Scenario(
             1,
             ClusterSettings.createDefault(nodeCount, partitionCount)
                 .withReplicationFactor(replicationFactor))
-        .disableTokens();
+        .setKeepsTokens(keepsTokens);
   }
 
   private static void stopUntilDemoted(Scenario scenario, Machine machine) {
