@@ -58,7 +58,7 @@ class ScaleTest extends EngineFixture {
     long startMillis = cluster.nowMillis;
     int transactionCount = 0;
     while (runNextTask()) {
-      assertThat(++transactionCount).isLessThanOrEqualTo(330_000 / WorkBudget.DEFAULT_LIMIT);
+      assertThat(++transactionCount).isLessThanOrEqualTo(300_000 / WorkBudget.DEFAULT_LIMIT);
       assertThat(client.isRunning(client.createInstance("other", "k", "{}"))).isFalse();
     }
     assertThat(cluster.nowMillis).as("time after all other instances").isEqualTo(startMillis);
