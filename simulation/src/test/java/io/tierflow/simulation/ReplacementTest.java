@@ -14,10 +14,10 @@ import io.tierflow.simulation.cluster.MachineDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
 
 /** The replacement of voter B by D in a group ABC, whose leader A has its disk rolled back. */
 @Tag("simulation")
