@@ -1,28 +1,22 @@
 package io.tierflow.engine.execution.start;
 
+import io.tierflow.engine.index.RangeScanner;
+import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.index.DueIndex;
-import io.tierflow.engine.index.TaskQueue;
 import io.tierflow.engine.schema.SuspendedStart;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.protocol.Slots;
-import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.SlotRange;
-import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The index of the channels whose next start message waits for no lock, but for its start event,
@@ -31,21 +25,14 @@ import java.util.stream.Stream;
  * way to one for the channel's next message.
  */
 public final class SuspendedStarts {
-  private static final int SLOTS_PER_SCAN = 128;
-  private static final int PAGE_SIZE = 32;
-
-  private final EngineHost host;
-  private final ActionExecutor executor;
+  
   private final DueIndex index;
-  private final TaskQueue tasks;
+  private final RangeScanner scanner;
 
   /** The slots that need a new pass over their entries. */
   private final BitSet unscannedSlots = new BitSet();
 
-  /** What is left of the current passes. */
-  private final Queue<KeyRange> remainingRanges = new ArrayDeque<>();
-
-  private boolean isScanning;
+  
 
   /** As {@link Execution#executeAction}. */
   @FunctionalInterface
@@ -54,21 +41,21 @@ public final class SuspendedStarts {
   }
 
   public SuspendedStarts(EngineHost host, ActionExecutor executor) {
-    this.host = host;
-    this.executor = executor;
-    this.tasks = new TaskQueue(host);
+    BiConsumer<Transaction, KeyValue> check =
+        (transaction, entry) -> executor.executeAction(transaction, execution -> resumeIfPossible(execution, entry.key()));
     this.index =
         new DueIndex(
             host,
             new DueIndex.Settings(RecordKind.SUSPENDED_START, 0, 1),
-            (transaction, entries) -> checkEntry(transaction, entries.getFirst().key()));
+            (transaction, entries) -> check.accept(transaction, entries.getFirst()));
+    this.scanner = new RangeScanner(host, index::mayHaveEntries, entry -> transaction -> check.accept(transaction, entry));
   }
 
   public DueIndex getIndex() {
     return index;
   }
 
-  /** Repeating this for the same {@code message} adds no entry. */
+  /** Repeating this for the same unexpired {@code message} adds no entry. */
   public void addEntry(
       Execution execution, Channel channel, String processId, BufferedMessage message) {
     Transaction transaction = execution.getTransaction();
@@ -97,55 +84,17 @@ public final class SuspendedStarts {
   }
 
   public void releaseSlots(SlotRange slots) {
-    tasks.releaseSlots(slots);
+    scanner.releaseSlots(slots);
   }
 
   public void onTick() {
-    if (isScanning || tasks.getSize() > 0 || index.hasUnprobedSlots()) {
-      return;
-    }
-    if (remainingRanges.isEmpty() && !unscannedSlots.isEmpty()) {
+    if (!unscannedSlots.isEmpty() && scanner.isIdle() && !index.hasUnprobedSlots()) {
       unscannedSlots.stream()
           .filter(index::mayHaveEntries)
-          .forEach(
-              slot -> remainingRanges.add(RecordKind.SUSPENDED_START.startKey(slot).buildRange()));
+          .forEach(slot -> scanner.addRange(RecordKind.SUSPENDED_START.startKey(slot).buildRange()));
       unscannedSlots.clear();
     }
-    if (!remainingRanges.isEmpty()) {
-      scanPages(
-          Stream.generate(remainingRanges::poll)
-              .limit(SLOTS_PER_SCAN)
-              .filter(Objects::nonNull)
-              .toList());
-    }
-  }
-
-  private void scanPages(List<KeyRange> ranges) {
-    isScanning = true;
-    host.scanRanges(
-        ranges,
-        PAGE_SIZE,
-        pages -> {
-          isScanning = false;
-          for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
-            List<KeyValue> page = pages.get(rangeIndex);
-            if (page.size() == PAGE_SIZE) {
-              remainingRanges.add(ranges.get(rangeIndex).getRangeAfter(page.getLast().key()));
-            }
-            page.forEach(entry -> submitCheck(entry.key()));
-          }
-        });
-  }
-
-  private void submitCheck(ByteString key) {
-    int slot = StorageKeys.getSlotOrNamespace(key);
-    if (host.ownsSlot(slot)) {
-      tasks.addTask(slot, transaction -> checkEntry(transaction, key));
-    }
-  }
-
-  private void checkEntry(Transaction transaction, ByteString key) {
-    executor.executeAction(transaction, execution -> resumeIfPossible(execution, key));
+    scanner.onTick();
   }
 
   private static void resumeIfPossible(Execution execution, ByteString key) {
