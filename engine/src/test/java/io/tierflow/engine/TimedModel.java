@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import io.tierflow.protocol.Slots;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -72,6 +73,13 @@ final class TimedModel {
 
   List<Publication> listPublications(long elapsedMillis) {
     return publicationsByMillis.getOrDefault(elapsedMillis, List.of());
+  }
+
+  boolean publishesToSlotOf(String key) {
+    int slot = Slots.getSlotOfCorrelationKey(key);
+    return publicationsByMillis.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(publication -> Slots.getSlotOfCorrelationKey(publication.key()) == slot);
   }
 
   /** Appends a block behind {@code previousId}, and returns the id of its last element. */
