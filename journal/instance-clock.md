@@ -29,6 +29,7 @@ But the older message's publication was unanswered until then, so it may take ef
 2. **Clock.** Each input that changes an instance advances `logical_millis` to its event time, and every wait begins there. `RequestGate.getEffect` treats each new request as a change unless it is listed as a query.
 3. **Timers.** A positive duration counts from the real time, or a job's timeout could expire before any worker saw the job. A date or `PT0S` has the later of its date and the clock.
    If that event has already fired at this logical time, it is due 1 ms after the real time. So every cycle advances the clock, and both counters of 16 are gone.
+   The first version missed cycles whose only wait is a signal throw event, which stopped the purge for good. A repeated one now advances the clock to its acknowledgement.
 4. **Order.** An input follows those with an earlier event time.
 5. **Buffered messages.** A message that was published over 500 ms after the clock waits until each other undrained subscription has a lower bound that is at most 500 ms earlier.
 6. **Purge.** A thrown signal holds the purge bound at its instance's clock until it is acknowledged, and a held call at its arrival. The [renewal of signals](bugs/postponed-signal-stops-purge.md) is deleted: it would purge messages that the wait behind the throw must take.
@@ -108,8 +109,15 @@ For the key that placed the instance, the slot does know. `PublicationGate` now 
 The first 300 models had neither large instances nor competing dates, so the clock alone had passed them all.
 `BufferedMergePropertyTest` lets up to 300 instances compete for up to 80 keys under faults. It found [two faults](bugs/deferred-message-deadlock.md).
 
+Seeds 1 to 2,600 of the former and 1 to 316 of the latter pass. Two tests were wrong in large runs:
+
+- In seed 1355 with competing instances, a placement key shared its slot with a message's key. That message was live, and rightly waited for the end of the cut.
+- In seed 564 of `BudgetIndependenceTest`, a sequential multi-instance repeated a past date. Its second timer was due 1 ms later, and only the interrupted engine's time advanced.
+
 ## What remains
 
+- The second firing of one timer event at one logical time ends the backdating, also in a finite loop or a sequential multi-instance. Exempting events that are on no cycle was rejected:
+  100,000 items with `PT0S` would then all precede any call, including a cancellation.
 - With more than 256 waits for one key, the instance does not load them all, and learns their bounds from resends. Late messages then advance by one 500 ms interval of their publication times per resend.
 - The messages of one key that were buffered before their waits began are ordered across names only within [the limits of `SiblingOrder`](../docs/guarantees.md#keys-in-other-slots).
 - A call that a new leader receives again counts from that arrival.

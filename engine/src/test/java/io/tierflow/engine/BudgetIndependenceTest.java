@@ -97,6 +97,7 @@ class BudgetIndependenceTest {
                       model.getProcessId(), ModelWriter.CORRELATION_KEY, variables))
               .getKey();
     }
+    fireRepeatedTimers(engines);
     Observation observed = assertSameResult(engines, ObservedEngine::observeInstance);
     while (!observed.elementIds().isEmpty()) {
       Input input =
@@ -109,6 +110,7 @@ class BudgetIndependenceTest {
       beginPeriod(engines, periodCount);
       assertSameResult(
           engines, engine -> engine.sendRequest(input.factory().apply(engine)).getStatus());
+      fireRepeatedTimers(engines);
       observed = assertSameResult(engines, ObservedEngine::observeInstance);
     }
   }
@@ -126,9 +128,19 @@ class BudgetIndependenceTest {
 
   private static long beginPeriod(List<ObservedEngine> engines, int periodCount) {
     long nowMillis =
-        engines.getLast().cluster.nowMillis + periodCount * EventModel.PERIOD.toMillis();
+        engines.stream().mapToLong(engine -> engine.cluster.nowMillis).max().orElseThrow()
+            + periodCount * EventModel.PERIOD.toMillis();
     engines.forEach(engine -> engine.setTime(nowMillis));
     return nowMillis;
+  }
+
+  /**
+   * A repeated past date is due after 1 ms, which an interrupted engine's timeouts may have passed.
+   */
+  private static void fireRepeatedTimers(List<ObservedEngine> engines) {
+    if (engines.getLast().interruptsRequests) {
+      engines.forEach(engine -> engine.runUntilIdle(1));
+    }
   }
 
   private static Input createInput(Random random, List<NamedEvent> events, List<ElementView> jobs) {
@@ -221,7 +233,7 @@ class BudgetIndependenceTest {
     void setTime(long nowMillis) {
       cluster.nowMillis = nowMillis;
       if (!isCold) {
-        runUntilIdle();
+        runUntilIdle(0);
         return;
       }
       if (cluster.random.nextInt(8) == 0) {
@@ -239,11 +251,11 @@ class BudgetIndependenceTest {
         interruptAttempt(request.setIsRetry(true));
       }
       long callId = client.submitRequest(request, 0);
-      runUntilIdle();
+      runUntilIdle(0);
       if (interruptsRequests) {
         // A command that an interruption has lost is repeated after a timeout.
         cluster.waitUntil(() -> cluster.responses.containsKey(callId));
-        runUntilIdle();
+        runUntilIdle(0);
       }
       assertThat(cluster.responses).as("responses of an idle engine").containsKey(callId);
       return cluster.responses.remove(callId);
@@ -306,12 +318,12 @@ class BudgetIndependenceTest {
       }
     }
 
-    private void runUntilIdle() {
+    private void runUntilIdle(long tickMillis) {
       long transactionCount = -1;
       for (int round = 0; cluster.statistics.transactionCount > transactionCount; round++) {
         assertThat(round).as("rounds until the engine is idle").isLessThan(2_000);
         transactionCount = cluster.statistics.transactionCount;
-        cluster.advanceTime(0);
+        cluster.advanceTime(tickMillis);
         cluster.advanceTime(0);
       }
     }

@@ -113,6 +113,17 @@ class PurgeBoundTest extends EngineFixture {
   }
 
   @Test
+  void loopOverAThrowEventDoesNotHoldTheWatermark() {
+    cluster.minDelayMillis = 10;
+    deployAndStart(
+        "{}", connectItems(START, createNode("exclusiveGateway", "again"), THROW, "again"));
+
+    cluster.runFor(5_000);
+
+    assertThat(getWatermarkLagMillis()).isLessThan(1_000);
+  }
+
+  @Test
   void signalThatALongStepHoldsHoldsTheWatermarkUntilItsAcknowledgement() {
     deployListener();
     client.deployResource(

@@ -1,6 +1,5 @@
 package io.tierflow.engine;
 
-import io.tierflow.protocol.Slots;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -16,6 +15,7 @@ import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 
+import io.tierflow.protocol.Slots;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;

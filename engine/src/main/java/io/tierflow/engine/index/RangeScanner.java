@@ -12,9 +12,10 @@ import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Runs a task for the records of some key ranges. It scans one page per range and tick, and only once
- * the tasks of the previous pages have finished.
+ * Runs a task for the records of some key ranges. It scans one page per range and tick, and only
+ * once the tasks of the previous pages have finished.
  */
 public final class RangeScanner {
   private static final int RANGES_PER_SCAN = 128;
@@ -34,7 +35,9 @@ public final class RangeScanner {
    * @param createTask returns null for a record that needs no task
    */
   public RangeScanner(
-      EngineHost host, IntPredicate mayHaveRecords, Function<KeyValue, EngineHost.@Nullable Task> createTask) {
+      EngineHost host,
+      IntPredicate mayHaveRecords,
+      Function<KeyValue, EngineHost.@Nullable Task> createTask) {
     this.host = host;
     this.mayHaveRecords = mayHaveRecords;
     this.createTask = createTask;

@@ -1,17 +1,17 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.index.RangeScanner;
-import org.jspecify.annotations.Nullable;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.index.RangeScanner;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Release 0.1.0 scheduled a channel's cleanup for the expiry of its request records, which can be
@@ -26,7 +26,9 @@ public final class CleanupRescheduler {
   public CleanupRescheduler(EngineServices services) {
     this.services = services;
     this.host = services.host();
-    this.scanner = new RangeScanner(host, services.dueTasks()::mayHaveEntries, entry -> createTask(services, entry));
+    this.scanner =
+        new RangeScanner(
+            host, services.dueTasks()::mayHaveEntries, entry -> createTask(services, entry));
   }
 
   public void acquireSlots(SlotRange slots) {
@@ -36,7 +38,8 @@ public final class CleanupRescheduler {
     long endMillis =
         host.getTimeMillis() + Limits.REQUEST_RETENTION_MILLIS + Retention.TASK_DELAY_MILLIS;
     for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
-      scanner.addRange(new KeyRange(
+      scanner.addRange(
+          new KeyRange(
               RecordKind.DUE_TASK.startKey(slot).build(),
               RecordKind.DUE_TASK
                   .startKey(slot)
@@ -60,6 +63,7 @@ public final class CleanupRescheduler {
       return null;
     }
     return transaction ->
-        Execution.executeAction(services, transaction, execution -> execution.getState().getChannel(task.getCleanup()));
+        Execution.executeAction(
+            services, transaction, execution -> execution.getState().getChannel(task.getCleanup()));
   }
 }

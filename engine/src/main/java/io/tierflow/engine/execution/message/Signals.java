@@ -17,6 +17,7 @@ import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.InstanceClock;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.protocol.Keys;
@@ -171,6 +172,14 @@ public final class Signals {
     Element thrower =
         signal.hasThrower() ? execution.getState().findElement(signal.getThrower()) : null;
     if (thrower != null && thrower.isLive()) {
+      InstanceClock clock = thrower.getInstance().getClock();
+      int eventIndex = thrower.getNode().getIndex();
+      if (clock.hasFired(thrower, eventIndex)) {
+        // As with timers, each cycle must advance the clock.
+        clock.advanceTo(
+            execution.getSubscriptionBarrier().getArrivalMillis(thrower.getInstance(), outboxId));
+      }
+      clock.recordFiring(thrower, eventIndex);
       execution.getInterpreter().completeElement(thrower);
     }
   }

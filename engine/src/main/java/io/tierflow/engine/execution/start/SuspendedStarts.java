@@ -1,13 +1,12 @@
 package io.tierflow.engine.execution.start;
 
-import io.tierflow.engine.index.RangeScanner;
-import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.index.DueIndex;
+import io.tierflow.engine.index.RangeScanner;
 import io.tierflow.engine.schema.SuspendedStart;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.message.BufferedMessage;
@@ -16,6 +15,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -25,14 +25,12 @@ import java.util.function.Consumer;
  * way to one for the channel's next message.
  */
 public final class SuspendedStarts {
-  
+
   private final DueIndex index;
   private final RangeScanner scanner;
 
   /** The slots that need a new pass over their entries. */
   private final BitSet unscannedSlots = new BitSet();
-
-  
 
   /** As {@link Execution#executeAction}. */
   @FunctionalInterface
@@ -42,13 +40,17 @@ public final class SuspendedStarts {
 
   public SuspendedStarts(EngineHost host, ActionExecutor executor) {
     BiConsumer<Transaction, KeyValue> check =
-        (transaction, entry) -> executor.executeAction(transaction, execution -> resumeIfPossible(execution, entry.key()));
+        (transaction, entry) ->
+            executor.executeAction(
+                transaction, execution -> resumeIfPossible(execution, entry.key()));
     this.index =
         new DueIndex(
             host,
             new DueIndex.Settings(RecordKind.SUSPENDED_START, 0, 1),
             (transaction, entries) -> check.accept(transaction, entries.getFirst()));
-    this.scanner = new RangeScanner(host, index::mayHaveEntries, entry -> transaction -> check.accept(transaction, entry));
+    this.scanner =
+        new RangeScanner(
+            host, index::mayHaveEntries, entry -> transaction -> check.accept(transaction, entry));
   }
 
   public DueIndex getIndex() {
@@ -91,7 +93,8 @@ public final class SuspendedStarts {
     if (!unscannedSlots.isEmpty() && scanner.isIdle() && !index.hasUnprobedSlots()) {
       unscannedSlots.stream()
           .filter(index::mayHaveEntries)
-          .forEach(slot -> scanner.addRange(RecordKind.SUSPENDED_START.startKey(slot).buildRange()));
+          .forEach(
+              slot -> scanner.addRange(RecordKind.SUSPENDED_START.startKey(slot).buildRange()));
       unscannedSlots.clear();
     }
     scanner.onTick();

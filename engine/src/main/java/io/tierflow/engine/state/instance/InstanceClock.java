@@ -1,6 +1,6 @@
 package io.tierflow.engine.state.instance;
 
-import io.tierflow.engine.schema.FiredTimer;
+import io.tierflow.engine.schema.FiredEvent;
 import io.tierflow.engine.schema.InstanceAttributes;
 
 /**
@@ -32,23 +32,23 @@ public final class InstanceClock {
   public void advanceTo(long eventMillis) {
     long millis = Math.min(eventMillis, nowMillis);
     if (millis > attributes.getLogicalMillis()) {
-      attributes.setLogicalMillis(millis).clearFiredTimers();
+      attributes.setLogicalMillis(millis).clearFiredEvents();
     }
   }
 
-  /** Notes that a timer event without a wait has fired at the present logical time. */
+  /** Notes that an event without a time of its own has occurred at the present logical time. */
   public void recordFiring(Element owner, int eventIndex) {
     if (!hasFired(owner, eventIndex)) {
-      attributes.addFiredTimers(createFiredTimer(owner, eventIndex));
+      attributes.addFiredEvents(createFiredEvent(owner, eventIndex));
     }
   }
 
   public boolean hasFired(Element owner, int eventIndex) {
-    return attributes.getFiredTimersList().contains(createFiredTimer(owner, eventIndex));
+    return attributes.getFiredEventsList().contains(createFiredEvent(owner, eventIndex));
   }
 
-  private static FiredTimer createFiredTimer(Element owner, int eventIndex) {
-    return FiredTimer.newBuilder()
+  private static FiredEvent createFiredEvent(Element owner, int eventIndex) {
+    return FiredEvent.newBuilder()
         .setDefinitionKey(owner.getDefinition().getKey())
         .setEventIndex(eventIndex)
         .build();
