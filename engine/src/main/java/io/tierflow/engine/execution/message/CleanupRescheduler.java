@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * that {@link ExpiredMessages} counts in time. If that term ends first, the rest is counted late.
  */
 public final class CleanupRescheduler {
-  private final EngineServices services;
+
   private final EngineHost host;
   private final RangeScanner scanner;
 
   public CleanupRescheduler(EngineServices services) {
-    this.services = services;
+
     this.host = services.host();
     this.scanner =
         new RangeScanner(
