@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -61,16 +62,20 @@ class OutageTest {
           () ->
               empty.fetchStatusCode("/health/ready") == 503
                   && empty.fetchPage("/health/ready").body().contains("its current disk"));
+      // A second query could time out on a node, which it would then show as unreachable.
+      AtomicReference<JsonNode> status = new AtomicReference<>();
       waitUntil(
           "the status names both disks",
-          () ->
-              survivor
-                  .fetchJson("/status")
-                  .path("problems")
-                  .toString()
-                  .contains(
-                      "Partition 1 has lost its replicas on nodes [1, 2] with their disks, and has no majority"));
-      assertThat(survivor.fetchJson("/status").path("nodes").findValuesAsText("state"))
+          () -> {
+            status.set(survivor.fetchJson("/status"));
+            return status
+                .get()
+                .path("problems")
+                .toString()
+                .contains(
+                    "Partition 1 has lost its replicas on nodes [1, 2] with their disks, and has no majority");
+          });
+      assertThat(status.get().path("nodes").findValuesAsText("state"))
           .containsExactly("UP", "NEW_DISK", "NEW_DISK");
     }
   }

@@ -27,6 +27,8 @@ class ClusterCommandTest {
     Instant startTime = Instant.parse("2024-01-01T00:00:00Z");
     try (FixtureNode node = new FixtureNode(dataDirectory, startTime)) {
       node.waitUntilServing();
+      // Unlike the probe, a deployment waits until every partition has stored its time.
+      node.client.newDeployResourceCommand().addResourceFromClasspath("parcel.bpmn").execute();
       node.stopGracefully();
     }
     try (FixtureNode node = new FixtureNode(dataDirectory, startTime.plus(Duration.ofDays(1)))) {
