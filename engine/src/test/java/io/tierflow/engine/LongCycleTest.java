@@ -237,7 +237,9 @@ class LongCycleTest extends EngineFixture {
 
     sendBeforeDeadline(client.createBroadcastRequest("alert", "{}"));
     assertCycleIncident(key);
-    sendBeforeDeadline(client.createBroadcastRequest("alert", "{}"));
+    long startMillis = cluster.nowMillis;
+    client.broadcastSignal("alert", "{}");
+    assertThat(cluster.nowMillis - startMillis).isLessThan(1_000);
 
     client.cancelInstance(key);
     cluster.assertNoRecordRemains();
