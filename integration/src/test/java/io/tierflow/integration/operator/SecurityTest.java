@@ -22,6 +22,7 @@ import io.tierflow.integration.support.ChildProcess;
 import io.tierflow.integration.support.TestCluster;
 import io.tierflow.integration.support.TestCluster.CommandResult;
 import io.tierflow.loadtest.client.Credentials;
+import io.tierflow.protocol.FeatureLevels;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -311,8 +312,8 @@ class SecurityTest {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt((1 << 24) | (28 + address.length()));
       output.writeBytes("TFLW");
-      output.writeInt(3);
-      output.writeInt(3);
+      output.writeInt(FeatureLevels.SUPPORTED.getMin());
+      output.writeInt(FeatureLevels.SUPPORTED.getMax());
       output.writeInt(9);
       output.writeInt(0);
       output.writeLong(0);
