@@ -106,6 +106,24 @@ class ZoneOutageTest {
     IntStream.rangeClosed(0, 4).forEach(scenario::getLeader);
   }
 
+  /** Readiness requires a running engine. */
+  @Test
+  void leaderThatWaitsForAVerifiedTimeIsNoRunningEngine() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    List<Machine> machines = scenario.cluster.getMachines();
+    machines.forEach(machine -> machine.getClock().setSynchronized(false));
+    machines.forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    machines.forEach(Machine::start);
+    Machine leader = scenario.getLeader(1);
+    runAndFindLeaderlessIds(scenario, leader, 1_000);
+    assertThat(leader.getNode().core().getClusterHealth().hasRunningEngine()).isFalse();
+
+    machines.forEach(machine -> machine.getNode().confirmTime());
+    runAndFindLeaderlessIds(scenario, leader, 2_000);
+
+    assertThat(leader.getNode().core().getClusterHealth().hasRunningEngine()).isTrue();
+  }
+
   /** Readiness does not wait for such a group. */
   @Test
   void startingNodeTakesAGroupForLeaderlessOnlyAfterATimeoutWithoutItsLeader() {

@@ -64,7 +64,7 @@ record NodeSample(
             .map(Member::getNodeId)
             .filter(core.getClusterHealth()::isNodeReachable)
             .collect(Collectors.toUnmodifiableSet()),
-        core.getClusterHealth().hasAnyEngine(),
+        core.getClusterHealth().hasRunningEngine(),
         core.isRecordedMember(),
         core.isWarmingUp(),
         core.getControlPlane().isDiskStalled(),

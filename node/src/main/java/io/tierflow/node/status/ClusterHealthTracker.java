@@ -43,18 +43,22 @@ public final class ClusterHealthTracker implements ClusterHealth {
   private @Nullable Long firstPeerAnnouncementNanos;
   private volatile long lastEngineNanos;
 
+  /** Unlike {@link #lastEngineNanos}, it ignores a new leader, which may start no engine. */
+  private long lastRunningEngineNanos;
+
   public ClusterHealthTracker(LoopContext context) {
     this.context = context;
     startNanos = context.loop().getMonotonicNanos();
     nextAnnouncementNanos = startNanos;
     lastEngineNanos = startNanos - TIMEOUT_NANOS;
+    lastRunningEngineNanos = lastEngineNanos;
   }
 
   /** Call several times a second with the local replicas and engines. */
   public void announceEngines(
       Metadata metadata, List<ReplicaStatus> replicas, List<EngineStatus> engines) {
     long nowNanos = context.loop().getMonotonicNanos();
-    engines.forEach(engine -> recordEngine(engine.partitionId()));
+    engines.forEach(engine -> recordRunningEngine(engine.partitionId()));
     announcedNanosByPartition.values().removeIf(nanos -> !isRecent(nanos));
     leaderNanosByGroup.values().removeIf(nanos -> !isRecent(nanos));
     if (nowNanos - nextAnnouncementNanos < 0) {
@@ -80,6 +84,10 @@ public final class ClusterHealthTracker implements ClusterHealth {
   @Override
   public boolean hasAnyEngine() {
     return isRecent(lastEngineNanos);
+  }
+
+  public boolean hasRunningEngine() {
+    return isRecent(lastRunningEngineNanos);
   }
 
   @Override
@@ -138,9 +146,15 @@ public final class ClusterHealthTracker implements ClusterHealth {
       firstPeerAnnouncementNanos = nowNanos;
     }
     status.getLedGroupIdsList().forEach(groupId -> leaderNanosByGroup.put(groupId, nowNanos));
-    status.getEnginesList().forEach(engine -> recordEngine(engine.getPartitionId()));
+    status.getEnginesList().forEach(engine -> recordRunningEngine(engine.getPartitionId()));
   }
 
+  private void recordRunningEngine(int partitionId) {
+    recordEngine(partitionId);
+    lastRunningEngineNanos = lastEngineNanos;
+  }
+
+  /** A new leader counts too, so that a topology does not wait for its first announcement. */
   public void recordEngine(int partitionId) {
     lastEngineNanos = context.loop().getMonotonicNanos();
     announcedNanosByPartition.put(partitionId, lastEngineNanos);
