@@ -166,6 +166,7 @@ final class ActivePartition {
   }
 
   void onSessionProgress() {
+    state.clock.recordNewReplicas();
     state.pipeline.runAppliedActions();
     state.scheduler.requestRun();
     if (state.pipeline.hasPendingBatch()) {

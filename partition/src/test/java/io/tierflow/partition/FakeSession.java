@@ -116,6 +116,11 @@ final class FakeSession implements LeaderSession {
   }
 
   @Override
+  public List<Integer> getClockNodeIds() {
+    return readClocks().nodeIds();
+  }
+
+  @Override
   public GroupClocks readClocks() {
     WallClock clock = loop.getWallClock();
     return new GroupClocks(

@@ -169,6 +169,16 @@ public final class PartitionClock {
     return true;
   }
 
+  /**
+   * Stores the uptime offset of a replica that has just joined, before a transfer ends all
+   * proposals. It may become the only replica, and could otherwise not measure the downtime.
+   */
+  public void recordNewReplicas() {
+    if (uptimeOffsets.haveReplicasChanged(session)) {
+      advanceTime();
+    }
+  }
+
   /** A step forward fires date timers. A process that started after it has not filtered it. */
   private boolean hasLasted(long agreedMillis) {
     return session.readClocks().getWallClockBoundMillis(ClockTrust.CLOCK_LASTING)

@@ -36,6 +36,7 @@ public final class UptimeOffsets {
   private final int localNodeId;
   private long nextUpdateMillis = Long.MIN_VALUE;
   private long localOffsetMillis;
+  private List<Integer> updatedNodeIds = List.of();
 
   /** {@code writer} adds a mutation to the entry that carries the next header. */
   public UptimeOffsets(int localNodeId, UptimeOffsetRecord stored, Consumer<Mutation> writer) {
@@ -61,11 +62,13 @@ public final class UptimeOffsets {
    */
   void updateOffsets(long timeMillis, long uptimeMillis, LeaderSession session) {
     if (uptimeMillis < nextUpdateMillis
+        && !haveReplicasChanged(session)
         && Math.abs(timeMillis - uptimeMillis - localOffsetMillis) <= MAX_DRIFT_MILLIS) {
       return;
     }
     nextUpdateMillis = uptimeMillis + UPDATE_INTERVAL_MILLIS;
     localOffsetMillis = timeMillis - uptimeMillis;
+    updatedNodeIds = session.getClockNodeIds();
     GroupClocks clocks = session.readClocks();
     List<Offset> previous = List.copyOf(offsetByNodeId.values());
     offsetByNodeId.keySet().retainAll(clocks.nodeIds());
@@ -93,6 +96,10 @@ public final class UptimeOffsets {
       writer.accept(
           Mutation.newBuilder().setKey(STORAGE_KEY).setValue(record.toByteString()).build());
     }
+  }
+
+  boolean haveReplicasChanged(LeaderSession session) {
+    return !session.getClockNodeIds().equals(updatedNodeIds);
   }
 
   private boolean matchesOffset(Reading reading, long timeMillis, long toleranceMillis) {

@@ -3,6 +3,7 @@ package io.tierflow.raft.api;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -48,6 +49,9 @@ public interface LeaderSession {
 
   /** Returns the same clocks one by one. */
   GroupClocks readClocks();
+
+  /** Returns the nodes of those clocks. */
+  List<Integer> getClockNodeIds();
 
   /** Receives the events of one session. */
   interface Listener {

@@ -146,7 +146,8 @@ final class TermSession implements LeaderSession {
   }
 
   /** Demoted replicas count, unless the group can serve without a majority of all replicas. */
-  private List<Integer> getClockNodeIds() {
+  @Override
+  public List<Integer> getClockNodeIds() {
     Configuration configuration = core.getConfiguration();
     if (!configuration.equals(cachedConfiguration)) {
       cachedConfiguration = configuration;
