@@ -1,7 +1,7 @@
 """Runs correlated failures on 6 to 9 nodes in three zones, each on a new cluster under a checked load.
 
 A scenario passes if every key and deployments serve again within 15 s, all answers are right, and the cluster becomes
-healthy. It may need one command of an operator only if a surviving machine has rebooted.
+healthy. It may need one given command of an operator only if a surviving machine has rebooted.
 Exits with 0 if all pass, 1 if one fails, and 2 if the set-up failed.
 TIERFLOW_JAVA_OPTIONS replaces the nodes' small heap and C1-only compiler.
 """
@@ -9,6 +9,7 @@ TIERFLOW_JAVA_OPTIONS replaces the nodes' small heap and C1-only compiler.
 import argparse
 import asyncio
 import contextlib
+import re
 import shutil
 import signal
 import sys
@@ -46,7 +47,7 @@ async def run_scenario(cluster: Cluster, name: str, scenario: Scenario) -> bool:
     failures = run.failures + run.load.violations[:5] + [text for is_failed, text in [
         (stopped_count > 0, f"{stopped_count} of {KEY_COUNT} keys were unusable for over {MAX_OUTAGE_SECONDS} s"),
         (deployment_seconds > MAX_OUTAGE_SECONDS, f"deployments waited for over {MAX_OUTAGE_SECONDS} s"),
-        (len(run.recovery_commands) > int(scenario.reboots_survivor), "too many commands"),
+        (not re.fullmatch(f"({scenario.permitted_command or ''})?", "; ".join(run.recovery_commands)), "that is not permitted"),
         (bool(exited_ids), f"nodes {exited_ids} exited")] if is_failed]
     print(f"{'FAIL' if failures else 'PASS'} {name}: longest wait {max(waits.values()):.1f} s for a key and "
           f"{deployment_seconds:.1f} s for a deployment; {len(run.load.violations)} violations in {run.load.check_count} checks"

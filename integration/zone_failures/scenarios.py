@@ -15,11 +15,11 @@ from .run import Run
 
 @dataclasses.dataclass(frozen=True)
 class Scenario:
-    """`reboots_survivor` permits one command of an operator, since a rebooted machine has no evidence of its disk or downtime."""
+    """`permitted_command` is a pattern for the one command that an operator may need after a surviving machine has rebooted."""
     function: partial[Coroutine[Any, Any, None]]
     node_count: int = 6
     settings: Mapping[str, object] = dataclasses.field(default_factory=dict)
-    reboots_survivor: bool = False
+    permitted_command: str | None = None
 
 
 async def fail_zone(run: Run) -> None:
@@ -272,6 +272,8 @@ async def move_cut(run: Run) -> None:
 
 
 SHORT_REPLACEMENT = {"replace-after": "20s"}
+CONFIRM_TIME = "cluster confirm --time"
+CONFIRM_BOTH = "cluster confirm --disks --time"
 FIVE_REPLICAS = {"replicas": 5}
 SCENARIOS = {
     "zone-loss": Scenario(partial(fail_zone)),
@@ -290,22 +292,22 @@ SCENARIOS = {
         Scenario(partial(restart_after_zone_loss, delay_seconds=30, stop_signal=SIGTERM), settings=FIVE_REPLICAS),
     # The demotions make this reboot harmless, so no command is permitted.
     "reboot-after-15s-5-replicas": Scenario(partial(reboot_after_zone_loss), settings=FIVE_REPLICAS),
-    "power-loss": Scenario(partial(fail_all_nodes, lost_count=0), reboots_survivor=True),
-    "power-loss-without-node": Scenario(partial(fail_all_nodes, lost_count=1), reboots_survivor=True),
-    "power-loss-without-zone": Scenario(partial(fail_all_nodes, lost_count=2), reboots_survivor=True),
+    "power-loss": Scenario(partial(fail_all_nodes, lost_count=0), permitted_command=CONFIRM_TIME),
+    "power-loss-without-node": Scenario(partial(fail_all_nodes, lost_count=1), permitted_command=CONFIRM_BOTH),
+    "power-loss-without-zone": Scenario(partial(fail_all_nodes, lost_count=2), permitted_command=CONFIRM_BOTH),
     "power-loss-plain-restarts":
-        Scenario(partial(fail_all_nodes, lost_count=2), settings={"plain-restarts": "true"}, reboots_survivor=True),
-    "power-loss-erases-zone": Scenario(partial(replace_zone_disks, fails_all_nodes=True), reboots_survivor=True),
+        Scenario(partial(fail_all_nodes, lost_count=2), settings={"plain-restarts": "true"}, permitted_command=CONFIRM_TIME),
+    "power-loss-erases-zone": Scenario(partial(replace_zone_disks, fails_all_nodes=True), permitted_command=CONFIRM_TIME),
     "zone-returns-empty": Scenario(partial(replace_zone_disks)),
     "zone-returns-restored": Scenario(partial(replace_zone_disks, is_restored=True)),
     "zone-replaced-by-operator": Scenario(partial(replace_zone)),
-    "zone-loss-during-reboot": Scenario(partial(fail_zone_during_reboot), reboots_survivor=True),
+    "zone-loss-during-reboot": Scenario(partial(fail_zone_during_reboot), permitted_command=r"node continue-without --id \d,\d"),
     "zone-loss-after-cut": Scenario(partial(move_cut)),
     "rolling-restart": Scenario(partial(restart_in_sequence)),
     "rolling-kill": Scenario(partial(restart_in_sequence, stop_signal=SIGKILL)),
     "rolling-restart-by-zone": Scenario(partial(restart_in_sequence, is_by_zone=True)),
-    "new-addresses": Scenario(partial(change_addresses, reuses_addresses=False), reboots_survivor=True),
-    "swapped-addresses": Scenario(partial(change_addresses, reuses_addresses=True), reboots_survivor=True),
+    "new-addresses": Scenario(partial(change_addresses, reuses_addresses=False), permitted_command=CONFIRM_TIME),
+    "swapped-addresses": Scenario(partial(change_addresses, reuses_addresses=True), permitted_command=CONFIRM_TIME),
     "unresolvable-zone": Scenario(partial(remove_names)),
     "disk-loss-empty-restart": Scenario(partial(lose_disk, is_restarted=True)),
     "disk-loss-for-good": Scenario(partial(lose_disk, is_restarted=False), settings=SHORT_REPLACEMENT),
