@@ -31,12 +31,24 @@ overwritten log, wipes and resumption. A change demotes or promotes one or two r
 
 | Removed rule | Result | Simulator patch |
 | --- | --- | --- |
-| The quorum of three | A lost entry, in random walk 206 | `enlarged-quorum` |
-| The same only for the outgoing set | A lost entry, in walk 8,687: A, C and the promoted E commit, and the old copies of A and C ask only B | `outgoing-quorum` |
-| At least three voters | Two leaders in one term, in walk 580 | None: the quorum of two voters cannot be three |
-| The log position that admission reports | A lost entry, in walk 205 | `admission` |
-| The limit of two damaged disks | A lost entry, in walk 15 | None: it limits the faults |
+| The quorum of three | A lost entry, in random walk 88 | `enlarged-quorum` |
+| The same only for the outgoing set | A lost entry, in walk 149,028. For example, A, C and the promoted E commit, and the old copies of A and C ask only B | `outgoing-quorum` |
+| At least three voters | A lost entry, in walk 319 | None: the quorum of two voters cannot be three |
+| The log position that admission reports | A lost entry, in walk 83 | `admission` |
+| The limit of two damaged disks | A lost entry, in walk 31 | None: it limits the faults |
+| A new admission after a lower answer | A lost entry, in walk 242,903 | `readmission` |
 | Resumption | No commit with all nodes up | `resumption` |
+
+The first 300,000 walks with all rules passed, and I took the rules for safe. Walk 368,758 then [lost an entry](bugs/entry-escapes-admission-rounds.md), through a fault of admission that is older than demotion. With its fix:
+
+| Search, five replicas | Bounds | Result |
+| --- | --- | --- |
+| Random, from 0, 1 and 2 demoted | 4 terms, 4 changes, 2 writes, 2 restarts, 4 rollbacks, 2 wipes | 3 million walks safe; 300,000 also available |
+| Exhaustive, 2 demoted | 2 rollbacks, 1 term, 1 write | 50,280,809 states |
+| Exhaustive, 2 demoted, with availability | 2 rollbacks and 1 change; 2 rollbacks and 2 wipes | 64,850,885; 163,726 states |
+| Exhaustive, 1 demoted | 2 rollbacks, 1 change | 70,978,073 states |
+
+The exhaustive cases treat an admission as one action. One with both a change and a further term did not end.
 
 **What the search does not show.** The walks did not find the removal of the announcement or of the second round of admission, in 300,000 and 600,000 runs. The exhaustive search finds the
 first with three replicas. So the walks miss histories with a dozen exact steps, and the exhaustive cases are small: with five nodes and separate messages, the smallest

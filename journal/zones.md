@@ -31,3 +31,16 @@ The report is a warning, not a problem. `chaos`, the audit and operators' script
 The reserve applies only to what no operator asked for, and only across zones. One dead node's replicas spread over its own zone as before.
 
 Reading the planner for this found [that two dead replicas lifted its limits](bugs/two-dead-replicas-lift-copy-limits.md).
+
+## The runner
+
+`bin/zone-failures` is the tester's runner, typed and split. Moving its scenarios into `chaos` or the audit was rejected: both start all nodes in one network stack and one boot, so each of its faults would be new code there too.
+It keeps its own small load, which overlaps with theirs, because it measures the wait of each key through a changing set of addresses, and leaves four cores to nine nodes.
+
+Its power loss used to kill only the process, which the freshness token survives. A machine now has its own `/dev/shm` and boot id. Four scenarios then failed, with no wrong answer:
+
+| Scenario | Commands at first | Now |
+| --- | --- | --- |
+| `power-loss-without-node`, `power-loss-without-zone` | 2: `status` named the time only after the disks | 1: it names both at once |
+| `zone-loss-during-reboot` | 3: a needless confirmation of a demoted replica, and one per lost node | 1: `continue-without` takes a list |
+| `zone-loss-after-cut` | 2 | 1, where none should be needed. It waits for [the arbiter](arbiter.md) |

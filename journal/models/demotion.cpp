@@ -1,5 +1,6 @@
 // Raft with admission, joint consensus and demotion, in a group of three or five replicas whose disks are
-// rolled back or wiped. See ../demotion.md. demotion.sh builds it and lists the cases.
+// rolled back or wiped. See ../demotion-in-groups-of-five.md and ../arbiter.md.
+// demotion.sh builds it and lists the cases.
 //
 // A request and its handling are one action. The sender keeps the result (vote, match index, admission answer) and
 // uses it at any later time. A node that takes no action is dead or cut off, and any follower may be demoted at any time.
@@ -28,7 +29,10 @@
   X(coarse_actions, 0)                                                                                           \
   /* The rules. 0 removes one. */                                                                                \
   X(enlarged_quorum, 1) X(enlarged_outgoing_quorum, 1) X(voter_minimum, 1) X(announcement, 1)                    \
-  X(log_floor, 1) X(resumption, 1) X(damage_limit, 1) X(stable_rounds, 1) X(readmission, 1)
+  X(log_floor, 1) X(resumption, 1) X(damage_limit, 1) X(stable_rounds, 1) X(readmission, 1)                     \
+  /* The arbiter, which is not built yet, and its rules. */                                                      \
+  X(arbiter, 0) X(restart_asks_arbiter, 1) X(exclusive_grant, 1) X(holder_is_witness, 1) X(current_witnesses, 1) \
+  X(witnesses_block_quorum, 1) X(demoted_log_ignored, 1)
 #define DECLARE_OPTION(name, value) int name = value;
 struct { OPTIONS(DECLARE_OPTION) } options;
 
@@ -101,9 +105,13 @@ bool has_quorum(LogId log, int supporters) {
 // ---- State ----
 
 enum Role : uint8_t { FOLLOWER, CANDIDATE, LEADER };
-enum Violation : uint8_t { NONE, LOST_ENTRY, TWO_LEADERS, STOPS_WITH_ALL_NODES, STOPS_WITH_ALL_VOTERS };
+enum Violation : uint8_t { NONE, LOST_ENTRY, TWO_LEADERS, STOPS_WITH_ALL_NODES, STOPS_WITH_ALL_VOTERS, STOPS_WITH_ONE_VOTER };
 const char *VIOLATION_NAMES[] = {"", "an acknowledged entry is lost", "two leaders in one term",
-                                 "no commit with all nodes up", "no commit with all voters up"};
+                                 "no commit with all nodes up", "no commit with all voters up",
+                                 "no commit with one voter and the demoted replicas up"};
+
+// Lets `holders` campaign among all members, with the configuration that precedes `version`.
+struct Grant { uint8_t version; NodeSet holders; };
 
 struct Node {
   LogId log, overwritten_log, committed_log;
@@ -113,26 +121,31 @@ struct Node {
   NodeSet votes, answers, absent_answers;
   // The peers whose running process has answered in the previous round, and in this one. A confirmed answer of this round
   // came from the same process as that of the previous one.
-  NodeSet previous_processes, current_processes, confirmed_answers, unused;
-  uint16_t has_voted : 1, is_admitted : 1, is_damaged : 1, is_absent : 1, padding : 12;
+  NodeSet previous_processes, current_processes, confirmed_answers;
+  // The voters that may campaign, and whose logs end in the configuration of committed_log.
+  NodeSet witnesses;
+  // The arbiter's answer to this process's admission, and the grant that this process holds.
+  Grant reported_grant, own_grant;
+  uint16_t has_voted : 1, is_admitted : 1, is_damaged : 1, is_absent : 1, has_asked_arbiter : 1, counts_all_members : 1, padding : 10;
 };
 struct State {
   LogId acknowledged_log;
   uint16_t elected_terms;
-  uint8_t last_term, changes, writes, restarts, rollbacks, wipes, violation, padding[7];
+  uint8_t last_term, changes, writes, restarts, rollbacks, wipes, violation, padding;
+  Grant grant;
   Node nodes[MAX_NODES];
 };
 static_assert(sizeof(State) % 8 == 0 && std::has_unique_object_representations_v<State>);
 
 void become_follower(Node &node) {
-  node.role = FOLLOWER, node.votes = node.commit_length = 0;
+  node.role = FOLLOWER, node.votes = node.commit_length = node.counts_all_members = 0;
   memset(node.match_length, 0, sizeof node.match_length);
 }
 void adopt_term(Node &node, int term) {
   if (term > node.term) node.term = term, node.has_voted = 0, become_follower(node);
 }
 void record_commit(Node &node, LogId log) {
-  if (logs[log].version > logs[node.committed_log].version) node.committed_log = logs[log].configuration_log;
+  if (logs[log].version > logs[node.committed_log].version) node.committed_log = logs[log].configuration_log, node.witnesses = 0;
 }
 
 // ---- Admission ----
@@ -146,20 +159,49 @@ NodeSet get_required_nodes(const Node &node) {
   NodeSet required = get_all_voters(node.committed_log) | committed.configuration.announced;
   for (int peer = 0; peer < options.nodes; peer++)
     if (std::max(logs[node.log].last_required_version[peer], node.reported_version[peer]) > committed.version) required |= 1 << peer;
-  return required;
+  // A grant is an announcement of all members, which the arbiter stores.
+  bool may_have_grant = options.arbiter && options.restart_asks_arbiter && (!node.has_asked_arbiter || node.reported_grant.version > committed.version);
+  return may_have_grant ? get_all_nodes() : required;
+}
+
+void admit_node(Node &node, NodeSet answering_nodes) {
+  for (int peer = 0; peer < options.nodes; peer++)
+    if (!contains_node(answering_nodes, peer)) node.reported_position[peer] = 0;
+  node.is_admitted = node.has_voted = 1;
+  node.answers = node.absent_answers = node.current_processes = node.confirmed_answers = node.witnesses = 0;
+  node.has_asked_arbiter = 0, node.reported_grant = {};
+  memset(node.reported_version, 0, sizeof node.reported_version);
+}
+
+// A demoted replica needs no answer of a lost voter, if the group cannot have left the configuration without the witnesses.
+bool admit_by_witnesses(Node &node, int index) {
+  const Log &committed = logs[node.committed_log];
+  const Grant grant = node.reported_grant;
+  bool knows_later_version = std::max(logs[node.log].version, *std::ranges::max_element(node.reported_version)) > committed.version;
+  bool is_grant_covered = grant.version <= committed.version || (grant.version == committed.version + 1 && grant.holders & node.witnesses);
+  if (!node.has_asked_arbiter || !node.witnesses || knows_later_version || is_voter(node.committed_log, index) ||
+      (options.witnesses_block_quorum && has_quorum(node.committed_log, ~node.witnesses)) || (options.holder_is_witness && !is_grant_covered))
+    return false;
+  return admit_node(node, 0), true;
+}
+
+bool may_campaign(const Node &node, int index) {
+  return node.is_admitted && is_voter(node.log, index) && get_position(node.log) >= get_floor(node);
+}
+bool has_simple_committed_configuration(const Node &node) {
+  const Log &log = logs[node.log];
+  return log.configuration_log == node.committed_log && !log.configuration.outgoing && !log.configuration.announced;
 }
 
 void finish_round(Node &node, int index) {
   NodeSet required = get_required_nodes(node), present = ~node.absent_answers;
-  if (required & ~(node.answers | 1 << index) || !has_quorum(node.log, present) || !has_quorum(node.committed_log, present)) return;
+  LogId newest_log = logs[node.log].version > logs[node.committed_log].version ? node.log : node.committed_log;
+  if (required & ~(node.answers | 1 << index) || !has_quorum(newest_log, present) || !has_quorum(node.committed_log, present)) return;
   bool is_stable = !(required & ~(node.confirmed_answers | 1 << index));
   node.previous_processes = node.current_processes;
   node.answers = node.absent_answers = node.current_processes = node.confirmed_answers = 0;
-  if (!is_stable) return clear_floor(node);
-  for (int peer = 0; peer < options.nodes; peer++)
-    if (!contains_node(required, peer)) node.reported_position[peer] = 0;
-  node.is_admitted = node.has_voted = 1;
-  memset(node.reported_version, 0, sizeof node.reported_version);
+  if (is_stable) admit_node(node, required);
+  else clear_floor(node);
 }
 
 bool query_peer(State &state, int index, int peer_index) {
@@ -182,7 +224,30 @@ bool query_peer(State &state, int index, int peer_index) {
   record_commit(node, peer.committed_log);
   for (int other = 0; other < options.nodes; other++)
     node.reported_version[other] = std::max(node.reported_version[other], logs[peer.log].last_required_version[other]);
-  finish_round(node, index);
+  bool is_witness = options.arbiter && !is_voter(node.committed_log, index) && has_simple_committed_configuration(peer) &&
+                    peer.committed_log == node.committed_log &&
+                    (options.current_witnesses ? may_campaign(peer, peer_index) : is_voter(peer.log, peer_index));
+  node.witnesses = (node.witnesses & ~(1 << peer_index)) | is_witness << peer_index;
+  if (!admit_by_witnesses(node, index)) finish_round(node, index);
+  return true;
+}
+
+// A linearizable read of the arbiter's record.
+bool query_arbiter(State &state, int index) {
+  Node &node = state.nodes[index];
+  if (!options.arbiter || node.is_admitted || node.is_absent) return false;
+  node.has_asked_arbiter = 1, node.reported_grant = state.grant;
+  return true;
+}
+
+// A compare-and-set of the arbiter's record: one holder per configuration, and none for an older one.
+bool request_grant(State &state, int index) {
+  Node &node = state.nodes[index];
+  const Grant grant{uint8_t(logs[node.log].version + 1), NodeSet(1 << index)};
+  if (!options.arbiter || !may_campaign(node, index) || !has_simple_committed_configuration(node) || get_all_voters(node.log) == get_all_nodes() ||
+      state.grant.version > grant.version || (options.exclusive_grant && state.grant.version == grant.version && state.grant.holders != grant.holders))
+    return false;
+  state.grant = node.own_grant = grant;
   return true;
 }
 
@@ -192,10 +257,6 @@ bool query_required_peers(State &state, int index) {
   for (int step = 0; step < 5 * options.nodes && !node.is_admitted; step++)
     if (int peer = step % options.nodes; peer != index && contains_node(get_required_nodes(node), peer)) query_peer(state, index, peer);
   return node.is_admitted;
-}
-
-bool may_campaign(const Node &node, int index) {
-  return node.is_admitted && is_voter(node.log, index) && get_position(node.log) >= get_floor(node);
 }
 
 // A wiped node runs its old identity, empty and not admitted, if a voter that may campaign has no quorum without the wiped ones.
@@ -216,19 +277,25 @@ bool start_election(State &state, int index) {
   if (!may_campaign(node, index) || node.term >= state.last_term) return false;
   adopt_term(node, node.term + 1);
   node.role = CANDIDATE, node.has_voted = 1, node.votes = 1 << index;
+  node.counts_all_members = node.own_grant.version == logs[node.log].version + 1;
   return true;
 }
 
 bool request_vote(State &state, int index, int peer_index) {
   Node &node = state.nodes[index], &peer = state.nodes[peer_index];
-  if (node.role != CANDIDATE || !is_voter(node.log, peer_index) || peer.is_absent || peer.term > node.term) return false;
+  if (node.role != CANDIDATE || !(node.counts_all_members || is_voter(node.log, peer_index)) || peer.is_absent || peer.term > node.term)
+    return false;
   adopt_term(peer, node.term);
-  if (!peer.is_admitted || peer.has_voted || get_position(node.log) < std::max(get_position(peer.log), get_floor(peer))) return true;
+  // No commit of the candidate's configuration has counted a demoted replica, so its longer log is no reason to refuse.
+  bool ignores_log = options.demoted_log_ignored && node.counts_all_members && !is_voter(node.log, peer_index) &&
+                     (logs[peer.log].version > logs[peer.committed_log].version ? logs[peer.log].configuration_log : peer.committed_log) ==
+                         logs[node.log].configuration_log;
+  if (!peer.is_admitted || peer.has_voted || (!ignores_log && get_position(node.log) < std::max(get_position(peer.log), get_floor(peer)))) return true;
   peer.has_voted = 1, node.votes |= 1 << peer_index;
-  if (!has_quorum(node.log, node.votes)) return true;
+  if (!has_quorum(node.counts_all_members ? 0 : node.log, node.votes)) return true;
   if (state.elected_terms >> node.term & 1) state.violation = TWO_LEADERS;
   state.elected_terms |= 1 << node.term;
-  node.role = LEADER, node.votes = 0, node.log = append_entry(node.log, node.term);
+  node.role = LEADER, node.votes = 0, node.log = append_entry(node.log, node.term, {node.counts_all_members ? get_all_nodes() : NodeSet(0)});
   return true;
 }
 
@@ -327,7 +394,8 @@ bool damage_disk(State &state, int index, LogId log) {
 // ---- Actions ----
 
 #define ACTIONS(X) \
-  X(QUERY) X(RESUME) X(CAMPAIGN) X(REQUEST_VOTE) X(REPLICATE) X(COMMIT) X(WRITE) X(CHANGE) X(SIMPLIFY) X(RESTART) X(ROLL_BACK) X(WIPE)
+  X(QUERY) X(RESUME) X(CAMPAIGN) X(REQUEST_VOTE) X(REPLICATE) X(COMMIT) X(WRITE) X(CHANGE) X(SIMPLIFY) \
+  X(ASK_ARBITER) X(GET_GRANT) X(RESTART) X(ROLL_BACK) X(WIPE)
 #define DECLARE_ACTION(name) name,
 #define NAME_ACTION(name) #name,
 enum ActionKind : uint8_t { ACTIONS(DECLARE_ACTION) ACTION_KIND_COUNT };
@@ -345,6 +413,8 @@ bool execute_action(State &state, Action action) {
   const Configuration current = logs[node.log].configuration;
   switch (action.kind) {
     case QUERY: return action.peers ? query_peer(state, index, peer_index) : query_required_peers(state, index);
+    case ASK_ARBITER: return query_arbiter(state, index);
+    case GET_GRANT: return request_grant(state, index);
     case RESUME: return resume_identity(state, index, peer_index);
     case CAMPAIGN: return start_election(state, index);
     case REQUEST_VOTE: return request_vote(state, index, peer_index);
@@ -397,6 +467,7 @@ std::vector<Action> list_actions(const State &state) {
     bool is_leader = node.role == LEADER;
     add_action(node.is_admitted && node.term < state.last_term, CAMPAIGN);
     add_action(is_leader, COMMIT), add_action(is_leader, SIMPLIFY), add_action(is_leader && state.writes, WRITE);
+    add_action(options.arbiter && !node.is_admitted, ASK_ARBITER), add_action(options.arbiter && node.is_admitted, GET_GRANT);
     add_action(options.coarse_actions, QUERY), add_action(state.restarts, RESTART), add_action(state.wipes, WIPE);
     for (int peer = 0; peer < options.nodes; peer++) {
       if (peer == index) continue;
@@ -438,11 +509,12 @@ bool run_fair_schedule(State &state, NodeSet live_nodes) {
   };
   state.last_term = MAX_TERM;
   for (int round = 0; round < 10; round++) {
-    for_each_pair([&](int index, int peer) { resume_identity(state, index, peer), query_peer(state, index, peer); });
+    for_each_pair([&](int index, int peer) { resume_identity(state, index, peer), query_arbiter(state, index), query_peer(state, index, peer); });
     for_each_pair([&](int index, int peer) { adopt_term(state.nodes[index], state.nodes[index].is_absent ? 0 : state.nodes[peer].term); });
     normalize_state(state);
     for (int index = 0; index < options.nodes; index++) {
       State next = state;
+      if (round > 4) request_grant(next, index);
       if (!contains_node(live_nodes, index) || !start_election(next, index)) continue;
       for_each_pair([&](int candidate, int peer) { if (candidate == index) request_vote(next, index, peer); });
       replicate_and_commit(next, index, live_nodes);
@@ -472,7 +544,14 @@ Violation check_availability(const State &state) {
   // A wiped disk together with a restart of another replica may need an operator.
   if (absent && unadmitted) return NONE;
   if (!can_commit(get_all_nodes())) return STOPS_WITH_ALL_NODES;
-  return is_final && informed & voters && !can_commit(voters) ? STOPS_WITH_ALL_VOTERS : NONE;
+  bool has_grant = state.grant.version > acknowledged.version;
+  if (is_final && !has_grant && informed & voters && !can_commit(voters)) return STOPS_WITH_ALL_VOTERS;
+  for (int index = 0; options.arbiter && is_final && !absent && index < options.nodes; index++) {
+    bool is_survivor = contains_node(voters & informed & ~unadmitted, index) && !has_quorum(state.acknowledged_log, ~(1 << index)) &&
+                       has_simple_committed_configuration(state.nodes[index]) && (!has_grant || contains_node(state.grant.holders, index));
+    if (is_survivor && !can_commit((get_all_nodes() & ~voters) | 1 << index)) return STOPS_WITH_ONE_VOTER;
+  }
+  return NONE;
 }
 
 int find_violation(const State &state) {
@@ -538,7 +617,7 @@ int run_random_walks(const State &initial) {
   for (int walk = 0; walk < options.walks; walk++) {
     double kind_weights[ACTION_KIND_COUNT], link_weights[MAX_NODES][MAX_NODES + 1];
     for (double &weight : kind_weights) weight = 1 << random() % 4;
-    kind_weights[CAMPAIGN] *= 0.03, kind_weights[CHANGE] *= 0.3, kind_weights[WRITE] *= 0.1, kind_weights[COMMIT] *= 4;
+    kind_weights[CAMPAIGN] *= 0.03, kind_weights[CHANGE] *= 0.3, kind_weights[WRITE] *= 0.1, kind_weights[COMMIT] *= 4, kind_weights[GET_GRANT] *= 0.05;
     kind_weights[RESTART] *= 0.005, kind_weights[WIPE] *= 0.005, kind_weights[ROLL_BACK] *= 0.002;
     State state = initial;
     std::vector<Action> trace;

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the cases of demotion.cpp. Usage: demotion.sh [removals] [exhaustive] [walks]. Needs g++ and 9 GB.
+# Runs the cases of demotion.cpp. Usage: demotion.sh [removals] [exhaustive] [walks] [arbiter-removals] [arbiter]. Needs g++ and 2 GB.
 set -u
 build_directory=$(mktemp -d)
 trap 'rm -r "$build_directory"' EXIT
@@ -7,8 +7,8 @@ g++ -O2 -std=c++20 -o "$build_directory/demotion" "$(dirname "$0")/demotion.cpp"
 run_case() { "$build_directory/demotion" "$@"; }
 
 walks=(walks=1000000 terms=4 changes=4 writes=2 restarts=2 rollbacks=4)
-coarse=(coarse_actions=1 hash_bits=30 timeout_seconds=2400)
-for group in ${@:-removals exhaustive walks}; do
+coarse=(coarse_actions=1 timeout_seconds=3600)
+for group in ${@:-removals exhaustive walks arbiter-removals arbiter}; do
   case $group in
     removals) # Every case must fail.
       run_case demoted=2 "${walks[@]}" enlarged_quorum=0
@@ -24,12 +24,24 @@ for group in ${@:-removals exhaustive walks}; do
       run_case demoted=2 rollbacks=2 "${coarse[@]}"
       run_case demoted=2 rollbacks=2 writes=1 "${coarse[@]}"
       run_case demoted=2 rollbacks=2 changes=1 terms=0 check_availability=1 "${coarse[@]}"
-      run_case demoted=2 rollbacks=1 changes=1 "${coarse[@]}"
-      run_case demoted=1 rollbacks=1 changes=1 "${coarse[@]}" ;;
+      run_case demoted=1 rollbacks=2 changes=1 terms=0 "${coarse[@]}" ;;
     walks)
       for demoted in 0 1 2; do
         run_case demoted=$demoted "${walks[@]}" wipes=2
         run_case demoted=$demoted "${walks[@]}" wipes=2 walks=100000 check_availability=1
+      done ;;
+    arbiter-removals) # Every case must fail.
+      run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" restart_asks_arbiter=0
+      run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" exclusive_grant=0
+      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 writes=1 holder_is_witness=0
+      run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" check_availability=1 demoted_log_ignored=0 ;;
+    arbiter) # Every case must pass, but the walks that check availability find the open wait of ../arbiter.md.
+      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 writes=1 "${coarse[@]}"
+      run_case arbiter=1 nodes=3 demoted=1 terms=1 rollbacks=1 restarts=1 check_availability=1
+      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=2 changes=1 "${coarse[@]}"
+      for group_options in "nodes=3 demoted=1" "demoted=1" "demoted=2"; do
+        run_case arbiter=1 $group_options "${walks[@]}" wipes=2
+        run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=50000 check_availability=1
       done ;;
   esac
 done
