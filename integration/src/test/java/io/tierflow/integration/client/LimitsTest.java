@@ -229,13 +229,34 @@ class LimitsTest extends ClusterTest {
             .connectTo("loop")
             .done());
     long instanceKey = createInstance("{'key':'k','count':0}");
+    String witnessId = qualifyName("witness");
+    deployModel(
+        Bpmn.createExecutableProcess(witnessId)
+            .startEvent()
+            .intermediateCatchEvent()
+            .message(setMessage("go", "key"))
+            .done());
+    var witness =
+        client
+            .newCreateInstanceCommand()
+            .bpmnProcessId(witnessId)
+            .latestVersion()
+            .variable("key", "k");
+    long witnessKey = witness.execute().getProcessInstanceKey();
     // The publication is answered only at the loop's incident, which can outlast its deadline.
-    prepareMessage("go", "k", "{}").send();
+    prepareMessage("go", "k", "{}").timeToLive(Duration.ZERO).send();
 
+    // The witness ends once the message is published, and a later one is created during the loop.
+    awaitEnd(witnessKey);
+    long laterKey = witness.execute().getProcessInstanceKey();
     runNeighbors(() ->
         sendRest("POST", "/incidents/search", "{}").body().contains(Long.toString(instanceKey)));
 
+    // The keys of one slot increase.
+    assertThat(awaitIncident(instanceKey, IncidentErrorType.UNKNOWN).getIncidentKey())
+        .isGreaterThan(laterKey);
     assertThat(getInstance(instanceKey).at("/variables/count").asLong()).isGreaterThan(100_000);
+    client.newCancelInstanceCommand(laterKey).execute();
     client.newCancelInstanceCommand(instanceKey).execute();
     awaitEnd(instanceKey);
   }
