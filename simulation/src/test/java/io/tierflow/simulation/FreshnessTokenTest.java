@@ -331,7 +331,9 @@ class FreshnessTokenTest {
     nodeB.getDisk().wipe();
     scenario.cluster.getMachines().forEach(Machine::start);
     scenario.runForMillis(10_000);
-    assertThat(scenario.getStatusProblems(nodeA)).contains("cluster confirm --disks");
+    assertThat(scenario.getStatusProblems(nodeA))
+        .contains("which run but have lost their disks", "cluster confirm --disks")
+        .doesNotContain("Start them");
 
     ConfirmDiskRequest request =
         ConfirmDiskRequest.newBuilder().setIsOnlyForWaitingReplicas(true).build();

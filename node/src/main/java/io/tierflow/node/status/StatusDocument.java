@@ -216,6 +216,11 @@ public final class StatusDocument {
     return status != null && status.getDiskId() != recordedDiskId;
   }
 
+  private boolean hasLostDisk(Group group, int nodeId) {
+    return Groups.streamPossibleVoters(group)
+        .anyMatch(voter -> voter.getNodeId() == nodeId && hasOtherDisk(nodeId, voter.getDiskId()));
+  }
+
   private void checkDisks(Group group, Assignment assignment) {
     List<Integer> nodeIds =
         assignment.getReplicasList().stream()
@@ -355,6 +360,11 @@ public final class StatusDocument {
       problems.add(
           "%s awaits admission by the cluster's record, because it is the only one. Start any nodes that are down. %s"
               .formatted(subject, CONFIRMATION_ADVICE));
+    } else if (isWaiting
+        && replica.getAwaitedNodeIdsList().stream().allMatch(id -> hasLostDisk(group, id))) {
+      problems.add(
+          "%s awaits admission by nodes %s, which run but have lost their disks. Unless it ends within seconds, this wait needs 'tierflow cluster confirm --disks', which loses acknowledged data if a disk was restored from a copy"
+              .formatted(subject, replica.getAwaitedNodeIdsList()));
     } else if (isWaiting) {
       String advice =
           missingVoters.isDemotedWithoutLeader(nodeId, group.getGroupId())
