@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -125,12 +126,18 @@ class DiskDamageTest {
     return cluster.cluster.getNode(nodeId).getDataDirectory().resolve("disk");
   }
 
-  private static Path findLargestTable(TestCluster cluster, int nodeId) throws IOException {
+  /** The first flush runs in the background. */
+  private static Path findLargestTable(TestCluster cluster, int nodeId) throws Exception {
+    waitUntil("a table exists", () -> tryFindLargestTable(cluster, nodeId).isPresent());
+    return tryFindLargestTable(cluster, nodeId).orElseThrow();
+  }
+
+  private static Optional<Path> tryFindLargestTable(TestCluster cluster, int nodeId)
+      throws IOException {
     try (Stream<Path> files = Files.list(getDisk(cluster, nodeId).resolve("state"))) {
       return files
           .filter(file -> file.toString().endsWith(".sst"))
-          .max(Comparator.comparingLong(file -> file.toFile().length()))
-          .orElseThrow();
+          .max(Comparator.comparingLong(file -> file.toFile().length()));
     }
   }
 
