@@ -107,6 +107,46 @@ class MessageOrderTest extends EngineFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {10, 100, 300})
+  void newerMessageDoesNotOvertakeOnAnyOfManyKeys(int keyCount) {
+    assertConfirmationsPrecedeTheStops(keyCount);
+  }
+
+  /** A scan begins the wait for its confirmation, which is older than the stop that ends the wait. */
+  private void assertConfirmationsPrecedeTheStops(int keyCount) {
+    deployWithConfirmation(
+        connectItems("parcel", createTask("idleAtEnd")),
+        connectItems(
+            START,
+            createNode(
+                "subProcess",
+                "parcel",
+                createExtensions(createMappings("input key=string(item)", "input confirmed=0")),
+                Models.createLoop(false, "outputCollection='results' outputElement='=confirmed'", ""),
+                connectItems(createNode("startEvent", "begin"), createTask("idle")),
+                connectItems(
+                    createBoundary("update", "idle", false, createMessage("scan")),
+                    createCatch("confirm", createMessage("confirmation"))),
+                connectItems("confirm", Models.createScript("note", "confirmed", "=1")),
+                connectItems(
+                    createBoundary("cancel", "idle", true, createMessage("stop")),
+                    createNode("endEvent", "stopped", "<terminateEventDefinition/>")))));
+    for (int key = 0; key < keyCount; key++) {
+      for (String name : List.of("scan", "confirm", "stop")) {
+        client.publishMessage(name, Integer.toString(key), TestClient.TTL_MILLIS, "");
+      }
+    }
+    cluster.lossProbability = 0.2;
+    cluster.maxDelayMillis = 30;
+
+    long instanceKey = client.createInstance(PROCESS, "k", "{'items':" + formatRange(keyCount) + "}");
+
+    assertThat(client.getVariables(instanceKey).get("results"))
+        .as("whether each confirmation preceded its key's stop")
+        .isEqualTo("[" + "1,".repeat(keyCount - 1) + "1]");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"k", "remote"})
   void olderWaitOfAnInstanceKeepsItsPositionInTheQueue(String key) {
     deployWithConfirmation(

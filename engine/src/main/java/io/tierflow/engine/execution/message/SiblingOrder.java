@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution.message;
 
+import io.tierflow.engine.schema.DrainingKeyOrBuilder;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.api.Transaction;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * before that registration. The slot's increasing keys tell which came first.
  */
 public final class SiblingOrder {
-  /** Bounds the instance's record. Beyond it, only each set of the oldest key stays ordered. */
+  /** Bounds the entries that have no set, of which each key with a buffered message gets one. */
   private static final int MAX_DRAINING_KEY_COUNT = 64;
 
   private record SiblingSet(long instanceKey, long calledInstanceKey, String correlationKey) {}
@@ -144,10 +146,21 @@ public final class SiblingOrder {
       return existing;
     }
     InstanceAttributes.Builder attributes = instance.getAttributes();
-    if (attributes.getDrainingKeysCount() == MAX_DRAINING_KEY_COUNT) {
-      attributes.removeDrainingKeys(0);
+    int[] removableIndexes =
+        IntStream.range(0, attributes.getDrainingKeysCount())
+            .filter(index -> !hasSet(attributes.getDrainingKeysOrBuilder(index)))
+            .toArray();
+    if (removableIndexes.length >= MAX_DRAINING_KEY_COUNT) {
+      attributes.removeDrainingKeys(removableIndexes[0]);
     }
     return attributes.addDrainingKeysBuilder().setCorrelationKey(correlationKey);
+  }
+
+  /** Without such an entry, a delivery that was chosen before the set would overtake its waits. */
+  private static boolean hasSet(DrainingKeyOrBuilder draining) {
+    return draining.getPendingOpenIdsCount() > 0
+        || draining.getMinSelectionKey() != 0
+        || draining.hasBlockedSubscription();
   }
 
   /** Notes the registration of a set. Returns false if the entry did not wait for it. */
