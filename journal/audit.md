@@ -301,3 +301,61 @@ The table reader, value compression, file snapshots and the direct log were new,
 | Direct evaluation of FEEL | 295,267 results with further values and forms agreed with the library |
 | The retry in `CorrelationPropertyTest` | With one held answer in 37 dropped, the old and the new test both fail 19 of 25 seeds |
 | `CrossSlotMessageTest` | 7 of 8 tests fail without `response-waits` and `publication-waits`, so its link delays still have their effect |
+
+## The results that the guarantees of release 0.3.0 gave
+
+The [audit](../docs/audit.md) shares no code with the product or its other checkers. `bin/audit local --duration 14m` on commit `2e3977e1` found **no violation**.
+It ran three nodes and the recorder on 8 vCPUs, under 29 resizes and 33 faults of all 20 kinds. The longest time for which a key was unusable was 5.0 s.
+A run of 12 minutes on `55689339` had no violation either, and reached 11.0 s.
+[Further runs](#power-loss-an-upgrade-and-a-higher-rate) covered power losses and the upgrade from 0.1.0. Earlier code has also been
+[audited on 48 nodes](#the-final-run-on-48-machines), but without the checks of cross-slot races, which it fails.
+
+**With less CPU, it fails its time limits.** After a restart of all nodes, the cold nodes can refuse a key as overload for longer than 15 s. A run of `9d28b70c` on 4 vCPUs reached 32 s, and had no other violation.
+The latest run, of `c2111538` on 8 vCPUs of an overloaded machine, reached 36 s and failed 357 of those 46,690 checks. One restart beside a failed node also took over 10 s to serve, 7.5 s of it for the process's start. All other checks passed.
+
+The run of `2e3977e1` checked:
+
+| Promise | Operations checked | Violations |
+| --- | --- | --- |
+| An acknowledged creation survives | 17,008 | 0 |
+| A creation starts at most one instance | 13,131 | 0 |
+| An acknowledged message correlates | 443,862 | 0 |
+| A message correlates at most once | 444,436 | 0 |
+| Messages of one name and key correlate in order | 444,039 | 0 |
+| A feed publishes the messages of one key in the order sent | 25,160 | 0 |
+| A repeated messageId has no effect | 35,108 | 0 |
+| An expired message does not correlate | 334 | 0 |
+| A wait that was seen before a broadcast receives it | 2,962 | 0 |
+| An instance receives a signal at most once | 6,066 | 0 |
+| A wait that begins after a signal's acknowledgement does not receive it | 2,954 | 0 |
+| An acknowledged deployment is the latest version everywhere | 2,683 | 0 |
+| An acknowledged completion survives | 46,521 | 0 |
+| A job completes at most once | 58,230 | 0 |
+| Acknowledged variables survive | 12,824 | 0 |
+| An instance is cancelled or completes, never both | 562 | 0 |
+| A refused or rejected attempt is not applied | 26,155 | 0 |
+| A repeated idempotency key gets the first result and has no effect | 26,416 | 0 |
+| Each step creates exactly one job | 58,239 | 0 |
+| A job is not handed out before its deadline or after its completion | 59,323 | 0 |
+| Jobs and reads show only state that is never undone | 70,592 | 0 |
+| A read sees every acknowledged command | 30,610 | 0 |
+| A rejection is true of the current state | 36,121 | 0 |
+| A timer never fires early | 6,126 | 0 |
+| A timer fires exactly once | 6,126 | 0 |
+| A creation with result returns its instance's final variables | 1,519 | 0 |
+| Every acknowledged instance reaches its end | 28,406 | 0 |
+| A message with TTL 0 reaches exactly the wait that is open | 61,950 | 0 |
+| No later completion, message or timer overtakes an acknowledged message | 31,127 | 0 |
+| A correlation succeeds exactly if the instance waits | 35,823 | 0 |
+| A search by key or by instance shows the current waits | 66,012 | 0 |
+| Reads, jobs and completions agree with one order of an instance's steps | 134,498 | 0 |
+| A key with other bytes matches nothing | 8,685 | 0 |
+| Default Java workers run a job once within its timeout | 3,460 | 0 |
+| Default Java workers get a job within 30 s while no node fails | 3,460 | 0 |
+| A key serves within 15 s while all partitions have a healthy majority | 69,579 | 0 |
+| A partition has one engine and one recorded leader per term | 25,138 | 0 |
+| Record and engines match within 5 s of an election | 12,325 | 0 |
+| The leader record never goes back | 12,772 | 0 |
+| The cluster is healthy when the recording ends | 1 | 0 |
+| The recorder could process every response | 1 | 0 |
+| The cluster becomes healthy after a fault, without an operator | 62 | 0 |

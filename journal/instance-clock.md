@@ -119,6 +119,6 @@ Seeds 1 to 2,600 of the former and 1 to 316 of the latter pass. Two tests were w
 - The second firing of one timer event at one logical time ends the backdating, also in a finite loop or a sequential multi-instance. Exempting events that are on no cycle was rejected:
   100,000 items with `PT0S` would then all precede any call, including a cancellation.
 - With more than 256 waits for one key, the instance does not load them all, and learns their bounds from resends. Late messages then advance by one 500 ms interval of their publication times per resend.
-- The messages of one key that were buffered before their waits began are ordered across names only within [the limits of `SiblingOrder`](../docs/guarantees.md#keys-in-other-slots).
+- The messages of one key that were buffered before their waits began are ordered across names only within [the limits of `SiblingOrder`](bugs/newer-message-overtakes-later-wait.md).
 - A call that a new leader receives again counts from that arrival.
 - The fifteen classes that delay an input or an answer remain. `Execution` lists them. The condition of quiescence and the renewal of signals are gone.

@@ -4,16 +4,23 @@ import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createEnd;
 import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createLoop;
 import static io.tierflow.engine.Models.createMappings;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,41 +116,61 @@ class MessageOrderTest extends EngineFixture {
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 300})
   void newerMessageDoesNotOvertakeOnAnyOfManyKeys(int keyCount) {
-    assertConfirmationsPrecedeTheStops(keyCount);
+    assertThat(runItems(keyCount, "")).containsOnly("confirmed");
   }
 
-  /** A scan begins the wait for its confirmation, which is older than the stop that ends the wait. */
-  private void assertConfirmationsPrecedeTheStops(int keyCount) {
+  /** Keys have no order among them, so a stop may precede its item's request. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10, 100})
+  void newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun(int keyCount) {
+    assertThat(runItems(keyCount, "other"))
+        .contains("confirmed")
+        .as("items whose stop overtook their confirmation")
+        .doesNotContain("requested");
+  }
+
+  @Test
+  @ExpectedFailure(message = "items whose stop overtook their confirmation")
+  void largeInstanceOrdersAWaitThatAnotherKeyHasBegun() {
+    newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun(300);
+  }
+
+  /**
+   * Returns each item's last state. Its request begins the wait for its confirmation, which is
+   * older than the stop that ends the item. All three are buffered.
+   */
+  private List<String> runItems(int itemCount, String requestKeyPrefix) {
     deployWithConfirmation(
-        connectItems("parcel", createTask("idleAtEnd")),
         connectItems(
             START,
             createNode(
                 "subProcess",
                 "parcel",
-                createExtensions(createMappings("input key=string(item)", "input confirmed=0")),
-                Models.createLoop(false, "outputCollection='results' outputElement='=confirmed'", ""),
+                createExtensions(
+                    createMappings("input key=string(item)", "input state=&quot;idle&quot;")),
+                createLoop(false, "outputCollection='states' outputElement='=state'", ""),
                 connectItems(createNode("startEvent", "begin"), createTask("idle")),
                 connectItems(
-                    createBoundary("update", "idle", false, createMessage("scan")),
-                    createCatch("confirm", createMessage("confirmation"))),
-                connectItems("confirm", Models.createScript("note", "confirmed", "=1")),
+                    createBoundary("requested", "idle", false, createMessage("request")),
+                    createScript("noteRequest", "state", "=&quot;requested&quot;"),
+                    createCatch("confirm", createMessage("confirmation")),
+                    createScript("noteConfirmation", "state", "=&quot;confirmed&quot;")),
                 connectItems(
                     createBoundary("cancel", "idle", true, createMessage("stop")),
-                    createNode("endEvent", "stopped", "<terminateEventDefinition/>")))));
-    for (int key = 0; key < keyCount; key++) {
-      for (String name : List.of("scan", "confirm", "stop")) {
-        client.publishMessage(name, Integer.toString(key), TestClient.TTL_MILLIS, "");
-      }
+                    createEnd("stopped", "<terminateEventDefinition/>"))),
+            createTask("last")));
+    for (int item = 0; item < itemCount; item++) {
+      client.publishMessage("request", requestKeyPrefix + item, TestClient.TTL_MILLIS, "");
+      client.publishMessage("confirm", Integer.toString(item), TestClient.TTL_MILLIS, "");
+      client.publishMessage("stop", Integer.toString(item), TestClient.TTL_MILLIS, "");
     }
     cluster.lossProbability = 0.2;
     cluster.maxDelayMillis = 30;
-
-    long instanceKey = client.createInstance(PROCESS, "k", "{'items':" + formatRange(keyCount) + "}");
-
-    assertThat(client.getVariables(instanceKey).get("results"))
-        .as("whether each confirmation preceded its key's stop")
-        .isEqualTo("[" + "1,".repeat(keyCount - 1) + "1]");
+    String variables =
+        "{'prefix':'%s','items':%s}".formatted(requestKeyPrefix, formatRange(itemCount));
+    String states =
+        client.getVariables(client.createInstance(PROCESS, "k", variables)).get("states");
+    return Pattern.compile("[a-z]+").matcher(states).results().map(MatchResult::group).toList();
   }
 
   @ParameterizedTest
@@ -172,8 +199,11 @@ class MessageOrderTest extends EngineFixture {
   private void deployWithConfirmation(String... parts) {
     String subscription = createExtensions("<zeebe:subscription correlationKey='=key'/>");
     String message = "<message id='confirmation' name='confirm'>" + subscription + "</message>";
+    String request =
+        "<message id='request' name='request'>%s</message>"
+            .formatted(createExtensions("<zeebe:subscription correlationKey='=prefix + key'/>"));
     client.deployResource(
-        createProcess(PROCESS, parts).replace("</process>", "</process>" + message));
+        createProcess(PROCESS, parts).replace("</process>", "</process>" + message + request));
   }
 
   private static String createGateway(String firstId, String secondId) {

@@ -1,13 +1,12 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.schema.DrainingKeyOrBuilder;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.schema.DrainingKey;
+import io.tierflow.engine.schema.DrainingKeyOrBuilder;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
@@ -23,6 +22,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -226,8 +226,9 @@ public final class SiblingOrder {
     }
   }
 
-  /** Returns those in memory that are undrained and have another name than {@code open}. */
+  /** Returns the undrained ones of other names; of a large instance, only those in memory. */
   private static List<Subscription> listOlderSiblings(Instance instance, SlotCommand.Builder open) {
+    instance.loadSubscriptionsIfFew();
     SubscriptionAddress address = open.getSubscription();
     long calledKey = open.getOpen().getCalledInstanceKey();
     long processKey = calledKey == 0 ? instance.getKey() : calledKey;
