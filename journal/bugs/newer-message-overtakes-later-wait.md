@@ -1,4 +1,4 @@
-# A newer buffered message overtook a wait that a later step began (partly open)
+# A newer buffered message overtook a wait that a later step began
 
 **Found by** a search for limits that change a result, after the instance clock had removed the others. Release 0.3.0 has the same code, and named only the first cause, as an exception in the guarantees.
 
@@ -16,9 +16,19 @@ The channel may choose `stop` before it knows of the second wait, so the instanc
 | No limit | Yes | 11.5; 90. Every key with a buffered message would enlarge the record that each delivery rewrites |
 | **Drop only entries that hold nothing back** | Yes | Not timed. As the second row where each key gets a later sibling, and otherwise as the first |
 
-**Fix.** The third row, and the step loads the instance's subscriptions before it looks for older siblings.
+**First fix, replaced.** The third row, and the step loaded the instance's subscriptions before it looked for older siblings. That load ended at 256 elements or subscriptions, so a limit still changed the result.
 
-**Open.** That load ends at 256 elements or subscriptions, so a limit still changes the result beyond it. Treating every wait of a large instance as a set would be safe in this direction, but makes each large multi-instance quadratic,
-and does not repeat an older sibling's lost open. The one rule would be a record per instance and key, which lists that key's undrained subscriptions and replaces `DrainingKey`. It would remove both limits and the quadratic cost.
+**Fix.** The instance counts its undrained subscriptions per key (`DrainingKeys`). A key's only one opens alone. All others are registered in sets, and the first set repeats the one that opened alone.
+Every set blocks the key's buffered deliveries until it is confirmed. An entry ends with its count, and has its own record beyond 8 keys. Both limits and the search for siblings are gone.
 
-**Tests.** `MessageOrderTest.newerMessageDoesNotOvertakeOnAnyOfManyKeys` and `newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun` failed before. `largeInstanceOrdersAWaitThatAnotherKeyHasBegun` is expected to fail.
+| Design | Why not |
+| --- | --- |
+| Every wait of a large instance is a set | Does not repeat an older sibling's lost open |
+| A list of all undrained subscriptions per key, which I had planned | 10,000 items that wait for one key would rewrite 80 KB at each answer, and each set would repeat all of them |
+| The channel confirms each open, and the instance counts the unconfirmed ones | One more command for each wait with a buffered message, and a new state for opens that 0.3.0 left on their way |
+| **A count, and one uncovered subscription** | Chosen. A pending set already protects its members, so nothing has to list them |
+
+Reading the old code for this showed two more faults, which the rule removes and which I did not reproduce. A set omitted an older sibling that had the name of its first member, although another member's name differed.
+And all members took the first one's start time, although messages in one transaction can advance the instance's clock between them.
+
+**Tests.** `MessageOrderTest.newerMessageDoesNotOvertakeOnAnyOfManyKeys` and `newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun` failed before; the second one with 300 items also after the first fix.

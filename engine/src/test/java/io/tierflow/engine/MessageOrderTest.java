@@ -15,12 +15,10 @@ import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,18 +119,12 @@ class MessageOrderTest extends EngineFixture {
 
   /** Keys have no order among them, so a stop may precede its item's request. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 10, 100})
+  @ValueSource(ints = {3, 10, 100, 300})
   void newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun(int keyCount) {
     assertThat(runItems(keyCount, "other"))
         .contains("confirmed")
         .as("items whose stop overtook their confirmation")
         .doesNotContain("requested");
-  }
-
-  @Test
-  @ExpectedFailure(message = "items whose stop overtook their confirmation")
-  void largeInstanceOrdersAWaitThatAnotherKeyHasBegun() {
-    newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun(300);
   }
 
   /**
@@ -168,8 +160,10 @@ class MessageOrderTest extends EngineFixture {
     cluster.maxDelayMillis = 30;
     String variables =
         "{'prefix':'%s','items':%s}".formatted(requestKeyPrefix, formatRange(itemCount));
-    String states =
-        client.getVariables(client.createInstance(PROCESS, "k", variables)).get("states");
+    long instanceKey = client.createInstance(PROCESS, "k", variables);
+    String states = client.getVariables(instanceKey).get("states");
+    client.cancelInstance(instanceKey);
+    cluster.assertNoRecordRemains();
     return Pattern.compile("[a-z]+").matcher(states).results().map(MatchResult::group).toList();
   }
 

@@ -34,6 +34,7 @@ public enum RecordKind {
   RESULT(0x19),
   START_TIMERS(0x1A),
   TREE_NODE(0x1B),
+  DRAINING_KEY(0x1C),
   STEP_QUEUE_PAGE(0x1E),
   // The indexes; see StorageKeys.FIRST_INDEX_KIND.
   THROWN_SIGNAL(0x20),

@@ -122,8 +122,7 @@ public final class SubscriptionBarrier {
     long leadMillis = getLeadMillis(publishMillis, earliestMillis);
     boolean isLate =
         publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getMillis();
-    List<Subscription> siblings =
-        SiblingOrder.listUndrained(execution, instance, subscription, isLate);
+    List<Subscription> siblings = SiblingOrder.listUndrained(instance, subscription);
     long timerBoundMillis = earliestMillis;
     if (siblings.size() < instance.getAttributes().getUndrainedSubscriptionCount()) {
       BufferedBounds bounds = instance.getBufferedBounds();
@@ -353,7 +352,6 @@ public final class SubscriptionBarrier {
         continue;
       }
       TimerSteps.endStep(execution, instance);
-      instance.getAttributes().clearDrainingKeys();
       execution.getListedRecords().releaseChanges(instance);
       execution.getPendingStarts().onInstanceSettled(instance);
       execution

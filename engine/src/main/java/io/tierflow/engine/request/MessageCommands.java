@@ -7,7 +7,6 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.message.Correlator;
 import io.tierflow.engine.execution.message.LiveMessages;
-import io.tierflow.engine.execution.message.MainKeys;
 import io.tierflow.engine.execution.message.PendingCorrelations;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.HeldAnswers;
@@ -58,7 +57,7 @@ final class MessageCommands {
       throw new Rejection(
           Response.Status.INVALID_ARGUMENT, "Expected a message name, but it is empty");
     }
-    if (command.getName().equals(MainKeys.CHANNEL_NAME)) {
+    if (command.getName().equals(Channel.MAIN_KEY_NAME)) {
       throw new Rejection(Response.Status.INVALID_ARGUMENT, "The message name is reserved");
     }
     Channel channel = getChannel();

@@ -141,14 +141,14 @@ public final class Correlator {
               open.getCalledInstanceKey(),
               open.getWaitStartMillis());
       channel.addSubscriber(group, subscriber);
-      if (channel.getName().equals(MainKeys.CHANNEL_NAME)) {
+      if (channel.getName().equals(Channel.MAIN_KEY_NAME)) {
         // It gets no message, so it needs no position in a queue.
         channel.endSubscriber(group, subscriber);
       }
     } else if (!channel.isSignal() && !channel.hasEnded(group, subscriber)) {
       new Deliveries(execution, channel, group).sendBufferedFrom(subscriber);
     }
-    if (channel.getName().equals(MainKeys.CHANNEL_NAME)) {
+    if (channel.getName().equals(Channel.MAIN_KEY_NAME)) {
       new Deliveries(execution, channel, group).drainSubscriber(subscriber);
       return;
     }

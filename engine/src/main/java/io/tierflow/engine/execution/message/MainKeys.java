@@ -10,6 +10,7 @@ import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.message.Channel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * life, the instance subscribes to a channel of that key to which nobody can publish.
  */
 public final class MainKeys {
-  public static final String CHANNEL_NAME = "\0main";
-
   private final Execution execution;
 
   public MainKeys(Execution execution) {
@@ -44,7 +43,9 @@ public final class MainKeys {
   public void registerInstance(Instance instance, String mainKey) {
     if (!mainKey.isEmpty() && !mainKey.equals(instance.getPlacementKey())) {
       Element root = instance.getRoot();
-      execution.getSubscriptions().openSubscription(root, root.getNode(), CHANNEL_NAME, mainKey);
+      execution
+          .getSubscriptions()
+          .openSubscription(root, root.getNode(), Channel.MAIN_KEY_NAME, mainKey);
     }
   }
 

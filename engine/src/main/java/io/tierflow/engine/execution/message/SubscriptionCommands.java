@@ -62,13 +62,11 @@ public final class SubscriptionCommands {
   public void confirmSet() {
     outbox.removeEntry(execution.getTransaction(), address.getKey());
     Instance instance = execution.getState().findInstance(address.getInstance());
-    DrainingKey.Builder draining =
-        instance == null
-            ? null
-            : SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
-    if (instance == null
-        || draining == null
-        || !SiblingOrder.confirmOpen(draining, address.getKey(), command.getRegisteredKey())
+    if (instance == null) {
+      return;
+    }
+    DrainingKey.Builder draining = getDrainingKey(instance);
+    if (!SiblingOrder.confirmOpen(draining, address.getKey(), command.getRegisteredKey())
         || draining.getPendingOpenIdsCount() > 0
         || !draining.hasBlockedSubscription()) {
       return;
@@ -136,7 +134,6 @@ public final class SubscriptionCommands {
         }
         return;
       }
-      SiblingOrder.getDrainingKey(instance, address.getCorrelationKey());
       if ((precedence == Precedence.MESSAGE_IS_NEXT
               && !applyMessage(
                   instance, subscription, messages.removeFirst(), execution.getTimeMillis()))
@@ -151,9 +148,7 @@ public final class SubscriptionCommands {
     } else if (listUnapplied(subscription).isEmpty()) {
       answerAccepted(subscription);
     } else if (isOpeningSibling(instance, subscription)) {
-      SiblingOrder.getDrainingKey(instance, address.getCorrelationKey())
-          .setBlockedSubscription(address)
-          .setBlockedSelectionKey(selectionKey);
+      getDrainingKey(instance).setBlockedSubscription(address).setBlockedSelectionKey(selectionKey);
     } else if (isOutdated(instance, subscription)) {
       returnDelivery(address, subscription, selectionKey);
     } else if (execution.getInterpreter().hasDeferredSteps(instance)) {
@@ -169,18 +164,18 @@ public final class SubscriptionCommands {
   /** Returns whether the channel has chosen the delivery without one of the siblings. */
   private boolean isOutdated(Instance instance, Subscription subscription) {
     long selectionKey = command.getDelivery().getSelectionKey();
-    DrainingKey.Builder draining =
-        SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
     return subscription.hasReturned(selectionKey)
-        || (draining != null && selectionKey < draining.getMinSelectionKey())
+        || selectionKey < getDrainingKey(instance).getMinSelectionKey()
         || isOpeningSibling(instance, subscription);
   }
 
   private boolean isOpeningSibling(Instance instance, Subscription subscription) {
-    DrainingKey.Builder draining =
-        SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
-    return (draining != null && draining.getPendingOpenIdsCount() > 0)
+    return getDrainingKey(instance).getPendingOpenIdsCount() > 0
         || execution.getSubscriptions().hasNewSibling(instance, subscription);
+  }
+
+  private DrainingKey.Builder getDrainingKey(Instance instance) {
+    return instance.getDrainingKeys().getEntry(address.getCorrelationKey());
   }
 
   private void returnDelivery(

@@ -354,7 +354,7 @@ public final class Subscriptions {
     // These subscribers do not compete, so one group serves all processes.
     boolean hasOneGroup =
         subscription.getName().equals(Channel.SIGNAL_NAME)
-            || subscription.getName().equals(MainKeys.CHANNEL_NAME);
+            || subscription.getName().equals(Channel.MAIN_KEY_NAME);
     return SubscriptionAddress.newBuilder()
         .setKey(subscription.getKey())
         .setName(subscription.getName())

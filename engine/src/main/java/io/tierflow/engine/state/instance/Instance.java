@@ -72,10 +72,11 @@ public final class Instance {
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
 
-  /** Both are null until this transaction uses them. */
+  /** These are null until this transaction uses them. */
   private @Nullable MinimumTree lateTimers;
 
   private @Nullable BufferedBounds bufferedBounds;
+  private @Nullable DrainingKeys drainingKeys;
 
   /** A key of the previous block may belong to a removal that no client may see yet. */
   private boolean mayHideRemoval;
@@ -110,6 +111,9 @@ public final class Instance {
     mayHideRemoval = attributes.getUndrainedSubscriptionCount() > 0 || attributes.hasStepQueue();
     this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
     this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
+    if (reader.getVersion() < 4 && attributes.getUndrainedSubscriptionCount() > 0) {
+      getDrainingKeys().migrateVersion3(getLoadedSubscriptions());
+    }
   }
 
   /** The elements' own keys are relative to the unknown instance key, and therefore invalid. */
@@ -195,6 +199,13 @@ public final class Instance {
 
   public boolean mayHaveBufferedBounds() {
     return bufferedBounds != null || attributes.hasBufferedBounds();
+  }
+
+  public DrainingKeys getDrainingKeys() {
+    if (drainingKeys == null) {
+      drainingKeys = new DrainingKeys(state, key, attributes);
+    }
+    return drainingKeys;
   }
 
   public InstanceRef getRef() {
@@ -322,21 +333,6 @@ public final class Instance {
     return subscriptions.getLoadedEntries();
   }
 
-  public boolean maySpillSubscriptions() {
-    return subscriptions.maySpill();
-  }
-
-  /** Loads all subscriptions of elements, unless the instance has too many to search them. */
-  public void loadSubscriptionsIfFew() {
-    if (subscriptions.getSize() > getLoadedSubscriptions().size()
-        && subscriptions.getSize() <= MAX_SEARCHED_ELEMENTS
-        && getElementCount() <= MAX_SEARCHED_ELEMENTS) {
-      getRoot().loadDescendants();
-      getLoadedElements()
-          .forEach(element -> element.listSubscriptionKeys().forEach(this::findSubscription));
-    }
-  }
-
   /** Notes the end of an incident, whose key has no key record. */
   public void retireIncidentKey(long incidentKey) {
     retiredIncidentKeys.add(incidentKey);
@@ -443,6 +439,9 @@ public final class Instance {
     boolean hadEnded = getElementCount() == 0;
     updateTimerBound();
     saveTrees();
+    if (drainingKeys != null || attributes.getDrainingKeysCount() > 0) {
+      getDrainingKeys().saveEntries();
+    }
     RecordWriter writer =
         new RecordWriter(
             state.getTransaction().getFeatureLevel(), stored.length + SPARE_BYTES, key);
@@ -508,6 +507,9 @@ public final class Instance {
       attributes.setUndrainedSubscriptionCount(attributes.getUndrainedSubscriptionCount() + delta);
       if (delta < 0 && mayHaveBufferedBounds()) {
         getBufferedBounds().removeBound(subscription);
+      }
+      if (subscription.isCounted) {
+        getDrainingKeys().removeSubscription(subscription);
       }
     }
   }

@@ -12,6 +12,7 @@ public final class Subscription {
   private static final int OWN_KEY_FLAG = 1;
   private static final int UNDRAINED_FLAG = 2;
   private static final int RETURNED_FLAG = 4;
+  private static final int COUNTED_FLAG = 8;
 
   private final long key;
   private final String name;
@@ -21,6 +22,9 @@ public final class Subscription {
   private long lastAppliedMessageKey;
   private long minSelectionKey;
   boolean isDrained;
+
+  /** Whether {@link DrainingKeys} counts this subscription. */
+  boolean isCounted;
 
   public Subscription(long key, String name, String correlationKey) {
     this.key = key;
@@ -39,6 +43,11 @@ public final class Subscription {
 
   public String getCorrelationKey() {
     return correlationKey;
+  }
+
+  /** Returns whether the channel can buffer messages. */
+  public boolean isForMessages() {
+    return !name.equals(Channel.SIGNAL_NAME) && !name.equals(Channel.MAIN_KEY_NAME);
   }
 
   public long getElementKey() {
@@ -88,6 +97,7 @@ public final class Subscription {
     Subscription subscription =
         new Subscription(key, name, (flags & OWN_KEY_FLAG) == 0 ? mailboxKey : reader.readString());
     subscription.isDrained = (flags & UNDRAINED_FLAG) == 0;
+    subscription.isCounted = (flags & COUNTED_FLAG) != 0;
     subscription.setOwner(reader.readKey(), reader.readInt());
     subscription.lastAppliedMessageKey = reader.readKey();
     subscription.minSelectionKey = (flags & RETURNED_FLAG) == 0 ? 0 : reader.readKey();
@@ -102,6 +112,7 @@ public final class Subscription {
     writer.writeLong(
         (hasOwnKey ? OWN_KEY_FLAG : 0)
             | (isDrained ? 0 : UNDRAINED_FLAG)
+            | (isCounted ? COUNTED_FLAG : 0)
             | (minSelectionKey == 0 ? 0 : RETURNED_FLAG));
     if (hasOwnKey) {
       writer.writeString(correlationKey);

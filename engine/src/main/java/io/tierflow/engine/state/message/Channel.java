@@ -19,6 +19,9 @@ public final class Channel {
   /** The name of a signal channel, whose correlation key is the signal's name. */
   public static final String SIGNAL_NAME = "";
 
+  /** The name of the channel that lists the instances with a main key. It has no messages. */
+  public static final String MAIN_KEY_NAME = "\0main";
+
   private static final int MAX_INLINE_SUBSCRIBERS = 4;
 
   /** Opens arrive nearly in order, so a subscriber's position is close to the end of its queue. */
