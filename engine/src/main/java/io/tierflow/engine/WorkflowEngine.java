@@ -17,10 +17,12 @@ import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
+import io.tierflow.engine.execution.DueTaskRunner;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.SlotCommands;
+import io.tierflow.engine.execution.TransactionExecutor;
 import io.tierflow.engine.execution.job.LeaseShortening;
 import io.tierflow.engine.execution.message.CleanupRescheduler;
 import io.tierflow.engine.execution.message.Signals;
@@ -62,6 +64,8 @@ public final class WorkflowEngine implements Engine {
 
   private final EngineHost host;
   private final EngineServices services;
+  private final SuspendedStarts suspendedStarts;
+  private final TransactionExecutor executor;
 
   /** In the order in which they should start scanning. */
   private final List<DueIndex> dueIndexes;
@@ -90,7 +94,8 @@ public final class WorkflowEngine implements Engine {
     DueIndex leases = createDueIndex(RecordKind.LEASE, this::expireLease);
     DueIndex dueTasks =
         createDueIndex(
-            RecordKind.DUE_TASK, (execution, entry) -> execution.getDueTasks().run(entry.key()));
+            RecordKind.DUE_TASK,
+            (execution, entry) -> new DueTaskRunner(execution).runEntry(entry.key()));
     JobDispatcher jobDispatcher =
         new JobDispatcher(
             host,
@@ -122,8 +127,8 @@ public final class WorkflowEngine implements Engine {
             host,
             settings,
             new DefinitionCache(processes),
-            Behaviors::getBehavior,
             dueTasks,
+            this::createDueTask,
             leases,
             outbox,
             new Outbox(host, RecordKind.THROWN_SIGNAL, this::sendOrHoldSignal),
@@ -133,18 +138,15 @@ public final class WorkflowEngine implements Engine {
             new ResultWaiters(host),
             new LinkedHashSet<>(),
             holds,
-            new RequestRecords(host),
-            new SuspendedStarts(host, this::executeAction));
-    this.startTimerTasks = new StartTimerTasks(services);
-    this.dateTimerRescheduler = new DateTimerRescheduler(services);
-    this.cleanupRescheduler = new CleanupRescheduler(services);
+            new RequestRecords(host));
+    this.suspendedStarts = new SuspendedStarts(host, this::executeAction);
+    this.executor = new TransactionExecutor(services, Behaviors::getBehavior, suspendedStarts);
+    this.startTimerTasks = new StartTimerTasks(executor);
+    this.dateTimerRescheduler = new DateTimerRescheduler(executor);
+    this.cleanupRescheduler = new CleanupRescheduler(executor);
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes =
-        List.of(
-            leases,
-            dueTasks,
-            services.requestRecords().getIndex(),
-            services.suspendedStarts().getIndex());
+        List.of(leases, dueTasks, services.requestRecords().getIndex(), suspendedStarts.getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
     probedIndexes.addAll(outboxes);
     probedIndexes.add(jobDispatcher);
@@ -155,8 +157,7 @@ public final class WorkflowEngine implements Engine {
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
     if (!request.hasPublishMessage()
         || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
-      Execution.runTransaction(
-          services,
+      executor.runTransaction(
           transaction,
           execution -> new RequestExecutor(execution, gateway, request).executeRequest());
     }
@@ -222,7 +223,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
-    services.suspendedStarts().acquireSlots(slots);
+    suspendedStarts.acquireSlots(slots);
     cleanupRescheduler.acquireSlots(slots);
     dateTimerRescheduler.restartReview();
     startTimerSlots.set(slots.getStart(), slots.getEnd());
@@ -242,7 +243,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
-    services.suspendedStarts().releaseSlots(slots);
+    suspendedStarts.releaseSlots(slots);
     cleanupRescheduler.releaseSlots(slots);
     dateTimerRescheduler.restartReview();
   }
@@ -267,7 +268,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().onTick();
     services.holds().onTick();
     startTimerTasks.onTick();
-    services.suspendedStarts().onTick();
+    suspendedStarts.onTick();
     dateTimerRescheduler.onTick();
     cleanupRescheduler.onTick();
   }
@@ -316,13 +317,17 @@ public final class WorkflowEngine implements Engine {
     executeAction(transaction, execution -> new Signals(execution).sendOrHold(signal, send, retry));
   }
 
-  private void executeAction(Transaction transaction, Consumer<Execution> action) {
-    Execution.executeAction(services, transaction, action);
+  private void executeAction(Transaction transaction, Consumer<? super Execution> action) {
+    executor.executeAction(transaction, action);
+  }
+
+  private EngineHost.Task createDueTask(ByteString key) {
+    return DueTaskRunner.createTask(executor, key);
   }
 
   private void onLatestVersionsChanged(List<String> timerProcessIds) {
     services.definitions().onDeploymentInstalled();
-    services.suspendedStarts().onLatestVersionsChanged();
+    suspendedStarts.onLatestVersionsChanged();
     timerProcessIds.forEach(startTimerTasks::reconcileTimers);
   }
 

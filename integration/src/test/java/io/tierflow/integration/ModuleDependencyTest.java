@@ -2,8 +2,14 @@ package io.tierflow.integration;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -60,6 +66,23 @@ class ModuleDependencyTest {
   }
 
   @Test
+  void hasNoLargeClassCycleInTheEngine() {
+    MutableGraph<String> graph = GraphBuilder.directed().allowsSelfLoops(true).build();
+    for (JavaClass source : CLASSES.that(JavaClass.Predicates.resideInAPackage("..engine.."))) {
+      for (Dependency dependency : source.getDirectDependenciesFromSelf()) {
+        graph.putEdge(getTopLevelName(source), getTopLevelName(dependency.getTargetClass()));
+      }
+    }
+    for (String name : graph.nodes()) {
+      assertThat(
+              Sets.intersection(
+                  Graphs.reachableNodes(graph, name),
+                  Graphs.reachableNodes(Graphs.transpose(graph), name)))
+          .hasSizeLessThanOrEqualTo(15);
+    }
+  }
+
+  @Test
   void keepsStateMachinesDeterministic() {
     noClasses()
         .that()
@@ -85,6 +108,10 @@ class ModuleDependencyTest {
         .haveNameMatching(
             "java\\.lang\\.Thread|.*\\.(ThreadLocalRandom|SecureRandom|Executors)|java\\.nio\\.file\\..*|io\\.(netty|grpc)\\..*")
         .check(CLASSES);
+  }
+
+  private static String getTopLevelName(JavaClass javaClass) {
+    return javaClass.getName().replaceFirst("\\$.*", "");
   }
 
   private static ArchRule createDependencyRule(String module, String allowedModules) {

@@ -6,7 +6,7 @@ import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.state.instance.Element;
@@ -21,7 +21,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
   private static final int MAX_CALL_DEPTH = 100;
 
   @Override
-  public void start(Execution execution, Element element) throws StepFailure {
+  public void start(FlowContext execution, Element element) throws StepFailure {
     String processId =
         execution.getEvents().evaluateName(element, "process id", activity.getCalledProcessId());
     Definition called = execution.getState().getDefinitions().findLatest(processId);
@@ -51,7 +51,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
   }
 
   @Override
-  public void onChildCompleted(Execution execution, Element element, Element child) {
+  public void onChildCompleted(FlowContext execution, Element element, Element child) {
     if (returnsAllVariables()) {
       execution
           .getInterpreter()
@@ -79,7 +79,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
   }
 
   @Override
-  public void resumeElement(Execution execution, Element element) {
+  public void resumeElement(FlowContext execution, Element element) {
     if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);
     }

@@ -2,7 +2,7 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.ThrowEvent;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Compensations;
 import io.tierflow.engine.state.instance.Element;
@@ -13,13 +13,13 @@ import io.tierflow.engine.state.instance.Element;
  */
 record CompensationThrowBehavior(ThrowEvent event) implements Behavior {
   @Override
-  public void start(Execution execution, Element element) {
+  public void start(FlowContext execution, Element element) {
     Compensations.claimRecords(element, event.getCompensatedActivity());
     execution.getInterpreter().scheduleElement(element);
   }
 
   @Override
-  public void resumeElement(Execution execution, Element element) {
+  public void resumeElement(FlowContext execution, Element element) {
     Activity handler = Compensations.takeNextHandler(element);
     if (handler != null) {
       execution.getInterpreter().activateElement(element, handler);

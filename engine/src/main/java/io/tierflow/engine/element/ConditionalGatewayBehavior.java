@@ -5,7 +5,7 @@ import io.tierflow.bpmn.model.ConditionalGateway;
 import io.tierflow.bpmn.model.ExclusiveGateway;
 import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Joins;
@@ -17,12 +17,12 @@ import java.util.List;
 record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavior {
   /** A gateway is active only as the owner of a deadlock's incident, which a user has resolved. */
   @Override
-  public void resumeElement(Execution execution, Element element) {
+  public void resumeElement(FlowContext execution, Element element) {
     Joins.fireGateway(execution, element.getParent(), gateway);
   }
 
   @Override
-  public void leaveElement(Execution execution, Element element) throws StepFailure {
+  public void leaveElement(FlowContext execution, Element element) throws StepFailure {
     SequenceFlow defaultFlow = gateway.getDefaultFlow();
     List<SequenceFlow> selected = new ArrayList<>(1);
     for (SequenceFlow flow : gateway.getOutgoing()) {
@@ -46,7 +46,7 @@ record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavio
     execution.getInterpreter().takeFlows(element, selected);
   }
 
-  private static boolean isEligible(Execution execution, Element element, SequenceFlow flow)
+  private static boolean isEligible(FlowContext execution, Element element, SequenceFlow flow)
       throws StepFailure {
     Expression condition = flow.getCondition();
     return condition == null

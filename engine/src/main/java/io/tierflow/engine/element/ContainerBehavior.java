@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Interpreter;
 import io.tierflow.engine.execution.flow.Joins;
@@ -15,7 +15,7 @@ import io.tierflow.engine.state.instance.Element;
 /** A process, sub-process or event sub-process: it completes when no token is left in it. */
 record ContainerBehavior(FlowContainer container) implements Behavior {
   @Override
-  public void start(Execution execution, Element element) {
+  public void start(FlowContext execution, Element element) {
     ElementDetails.Builder record = element.editDetails();
     FlowNode startEvent =
         record.getStartEventIndex() == 0
@@ -29,7 +29,7 @@ record ContainerBehavior(FlowContainer container) implements Behavior {
   }
 
   @Override
-  public void resumeElement(Execution execution, Element element) {
+  public void resumeElement(FlowContext execution, Element element) {
     if (element.getDetails().getJoinTokensCount() > 0) {
       Joins.resumeJoins(execution, element);
     } else if (!element.hasLiveChildren()) {

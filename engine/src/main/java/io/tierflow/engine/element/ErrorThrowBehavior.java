@@ -3,7 +3,7 @@ package io.tierflow.engine.element;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.state.instance.Element;
@@ -13,7 +13,7 @@ import java.util.List;
 /** An error end event. The event that catches the error terminates it with its scope. */
 record ErrorThrowBehavior(EventDefinition.ErrorThrow error) implements Behavior {
   @Override
-  public void start(Execution execution, Element element) throws StepFailure {
+  public void start(FlowContext execution, Element element) throws StepFailure {
     String code = execution.getEvents().evaluateName(element, "error code", error.errorCode());
     List<JsonVariable> variables =
         element.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES);

@@ -8,7 +8,7 @@ import io.tierflow.bpmn.model.LoopDefinition;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.schema.LoopRecord;
@@ -20,7 +20,7 @@ import java.util.List;
 /** The body of a multi-instance activity. It starts one inner instance per step. */
 record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   @Override
-  public void start(Execution execution, Element element) throws StepFailure {
+  public void start(FlowContext execution, Element element) throws StepFailure {
     Expression collection = body.getLoop().inputCollection();
     List<byte[]> items =
         StepFailure.evaluateOrFail(
@@ -33,7 +33,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   }
 
   @Override
-  public void resumeElement(Execution execution, Element element) {
+  public void resumeElement(FlowContext execution, Element element) {
     LoopRecord.Builder loop = element.editDetails().getLoopBuilder();
     boolean isSequential = body.getLoop().sequential();
     if (!loop.getStopped() && loop.getStartedCount() < loop.getItemCount()) {
@@ -50,7 +50,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   }
 
   @Override
-  public void onChildCompleted(Execution execution, Element element, Element child)
+  public void onChildCompleted(FlowContext execution, Element element, Element child)
       throws StepFailure {
     LoopRecord.Builder loop = element.editDetails().getLoopBuilder();
     int outputBytes = collectOutput(execution, element, child);
@@ -63,7 +63,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   }
 
   @Override
-  public void releaseRecords(Execution execution, Element element) {
+  public void releaseRecords(FlowContext execution, Element element) {
     if (body.getLoop().inputElement() != null) {
       new LoopCollection(element, RecordKind.LOOP_INPUT).deleteAll();
     }
@@ -73,7 +73,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   }
 
   /** Returns the bytes that the child's item adds to the output collection. */
-  private int collectOutput(Execution execution, Element element, Element child)
+  private int collectOutput(FlowContext execution, Element element, Element child)
       throws StepFailure {
     Expression outputElement = body.getLoop().outputElement();
     if (outputElement == null) {
@@ -99,7 +99,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     return output.length + 1;
   }
 
-  private void completeBody(Execution execution, Element element) {
+  private void completeBody(FlowContext execution, Element element) {
     String outputName = body.getLoop().outputCollection();
     if (outputName != null) {
       JsonVariable outputs = new JsonVariable(outputName, getOutputs(element).readJson());
@@ -108,7 +108,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     execution.getInterpreter().completeElement(element);
   }
 
-  private void startInner(Execution execution, Element element, int index) {
+  private void startInner(FlowContext execution, Element element, int index) {
     LoopDefinition definition = body.getLoop();
     Element inner = execution.getInterpreter().activateElement(element, body.getInnerActivity());
     inner.editDetails().setLoopIndex(index);
@@ -123,7 +123,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     variables.setLocal("loopCounter", JsonDocuments.encodeLong(index + 1L));
   }
 
-  private boolean isCompletionConditionMet(Execution execution, Element element, Element child)
+  private boolean isCompletionConditionMet(FlowContext execution, Element element, Element child)
       throws StepFailure {
     Expression condition = body.getLoop().completionCondition();
     if (condition == null) {

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
-import io.tierflow.engine.execution.message.Signals;
+import io.tierflow.engine.execution.message.SignalSender;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.VariableSelection;
 import io.tierflow.protocol.Limits;
@@ -18,7 +18,7 @@ import io.tierflow.protocol.Limits;
  */
 record SignalThrowBehavior(EventDefinition.Signal signal) implements Behavior {
   @Override
-  public void start(Execution execution, Element element) throws StepFailure {
+  public void start(FlowContext execution, Element element) throws StepFailure {
     String name = execution.getEvents().evaluateName(element, "signal name", signal.name());
     // One transaction copies the variables to all started instances. It has no element for an
     // incident.
@@ -33,6 +33,6 @@ record SignalThrowBehavior(EventDefinition.Signal signal) implements Behavior {
             Limits.MAX_PAYLOAD_BYTES, VariableSelection.MAX_PASSED_BYTES / Math.max(1, startCount));
     ByteString variables =
         Records.joinVariables(element.getVariables().selectLocal().loadAll(maxBytes));
-    new Signals(execution).throwSignal(element, name, variables);
+    new SignalSender(execution).throwSignal(element, name, variables);
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.StartEvent;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Events;
@@ -16,7 +16,7 @@ import io.tierflow.engine.state.instance.Element;
  */
 record StartEventBehavior(StartEvent event) implements Behavior {
   @Override
-  public void leaveElement(Execution execution, Element element) throws StepFailure {
+  public void leaveElement(FlowContext execution, Element element) throws StepFailure {
     FlowContainer container = (FlowContainer) requireNonNull(event.getFlowScope());
     execution
         .getEvents()

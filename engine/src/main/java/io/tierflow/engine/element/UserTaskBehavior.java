@@ -3,7 +3,7 @@ package io.tierflow.engine.element;
 import io.tierflow.bpmn.model.UserTask;
 import io.tierflow.bpmn.model.UserTaskAttributes;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.UserTasks;
@@ -13,7 +13,7 @@ import io.tierflow.protocol.schema.UserTaskView;
 /** A user task, which is either a job or an entry of the user task list with the element's key. */
 record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
-  public void start(Execution execution, Element element) throws StepFailure {
+  public void start(FlowContext execution, Element element) throws StepFailure {
     long nowMillis = execution.getCalendarMillis();
     if (task.isJobBased()) {
       String headersJson =
@@ -49,7 +49,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   }
 
   @Override
-  public void releaseRecords(Execution execution, Element element) {
+  public void releaseRecords(FlowContext execution, Element element) {
     if (element.getDetails().getUserTask()) {
       execution
           .getListedRecords()

@@ -1,13 +1,11 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.bpmn.model.FlowNode;
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.definition.DefinitionCache;
-import io.tierflow.engine.execution.flow.Behavior;
-import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.index.DueIndex;
@@ -19,6 +17,7 @@ import java.util.function.Function;
 /**
  * The parts of an engine that outlive a transaction.
  *
+ * @param dueTaskFactory creates the task that runs a held entry of {@code dueTasks}
  * @param signalOutbox the thrown signals. They wait for the barrier, which waits for {@code
  *     outbox}, so they must not use up that one's capacity.
  * @param failedStartProcessIds the processes whose start timers must be reconciled again
@@ -27,8 +26,8 @@ public record EngineServices(
     EngineHost host,
     EngineSettings settings,
     DefinitionCache definitions,
-    Function<FlowNode, Behavior> behaviors,
     DueIndex dueTasks,
+    Function<ByteString, EngineHost.Task> dueTaskFactory,
     DueIndex leases,
     Outbox outbox,
     Outbox signalOutbox,
@@ -38,5 +37,4 @@ public record EngineServices(
     ResultWaiters resultWaiters,
     Set<String> failedStartProcessIds,
     Holds holds,
-    RequestRecords requestRecords,
-    SuspendedStarts suspendedStarts) {}
+    RequestRecords requestRecords) {}

@@ -1,14 +1,10 @@
 package io.tierflow.engine.execution;
 
-import com.google.protobuf.ByteString;
-import io.tierflow.engine.api.StateMiss;
+import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.api.Transaction;
-import io.tierflow.engine.codec.SlotCommandTimes;
+import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Events;
-import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.Interpreter;
-import io.tierflow.engine.execution.flow.Lifecycle;
-import io.tierflow.engine.execution.flow.ListedRecords;
 import io.tierflow.engine.execution.job.Jobs;
 import io.tierflow.engine.execution.message.Correlator;
 import io.tierflow.engine.execution.message.PendingCorrelations;
@@ -19,14 +15,16 @@ import io.tierflow.engine.execution.message.Subscriptions;
 import io.tierflow.engine.execution.start.EventStarts;
 import io.tierflow.engine.execution.start.PendingStarts;
 import io.tierflow.engine.execution.start.StartLockTransitions;
-import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
-import java.util.function.Consumer;
 
 /**
  * The context of one run of a transaction. A caller changes state through its parts, which queue
  * the consequences, and then calls {@link #finishExecution}, which has the order of the phases.
+ * Each part sees only its own layer and those below: {@link TransactionContext}, {@link
+ * FlowContext} or {@link MessageContext}.
  *
  * <p>This is everything that delays an input or an answer. {@link SubscriptionBarrier} defines
  * <em>settled</em>. A held call ends at its deadline, and {@code HeldCalls} bounds their number.
@@ -68,8 +66,8 @@ import java.util.function.Consumer;
  * <tr><td>A call for a result<td>Its instance to end<td>{@code Lifecycle}<td>{@code ResultWaiters}
  * </table>
  */
-public final class Execution {
-  private final EngineServices services;
+public final class Execution implements MessageContext {
+  private final TransactionExecutor executor;
   private final WorkflowState state;
   private final StepGuard stepGuard;
   private final Interpreter interpreter = new Interpreter(this);
@@ -83,123 +81,98 @@ public final class Execution {
   private final SiblingBacklogs siblingBacklogs = new SiblingBacklogs(this);
   private final StartLockTransitions startLockTransitions = new StartLockTransitions(this);
 
-  private Execution(EngineServices services, Transaction transaction, StepGuard stepGuard) {
+  Execution(TransactionExecutor executor, Transaction transaction, StepGuard stepGuard) {
     this.stepGuard = stepGuard;
-    this.services = services;
-    this.state = new WorkflowState(transaction, services.definitions());
+    this.executor = executor;
+    this.state = new WorkflowState(transaction, executor.services().definitions());
   }
 
-  /**
-   * Runs {@code body}, which ends with {@link #finishExecution}. A step that throws raises an
-   * incident; see {@link StepGuard}. Any other failure reaches the host. The actions that the
-   * caller has registered survive each rerun.
-   */
-  public static void runTransaction(
-      EngineServices services, Transaction transaction, Consumer<Execution> body) {
-    StepGuard guard = new StepGuard();
-    int callerActionCount = transaction.getSuccessActionCount();
-    while (true) {
-      try {
-        body.accept(new Execution(services, transaction, guard));
-        return;
-      } catch (RuntimeException | StackOverflowError failure) {
-        StepGuard next = failure instanceof StateMiss ? null : guard.planNextRun(failure);
-        if (next == null) {
-          throw failure;
-        }
-        transaction.discardChanges(callerActionCount);
-        transaction.getWorkMeter().replayClockReads();
-        guard = next;
-      }
-    }
+  @Override
+  public TransactionExecutor getExecutor() {
+    return executor;
   }
 
+  @Override
+  public Behavior getBehavior(FlowNode node) {
+    return executor.behaviors().apply(node);
+  }
+
+  @Override
+  public SuspendedStarts getSuspendedStarts() {
+    return executor.suspendedStarts();
+  }
+
+  @Override
+  public void releaseStartLock(Instance instance, String processId) {
+    startLockTransitions.releaseLock(instance, processId);
+  }
+
+  @Override
   public StepGuard getStepGuard() {
     return stepGuard;
   }
 
+  @Override
   public EngineServices getServices() {
-    return services;
+    return executor.services();
   }
 
+  @Override
   public WorkflowState getState() {
     return state;
   }
 
-  public Transaction getTransaction() {
-    return state.getTransaction();
-  }
-
-  public long getTimeMillis() {
-    return getTransaction().getTimeMillis();
-  }
-
-  public long getCalendarMillis() {
-    return getTransaction().getCalendarMillis();
-  }
-
-  /** Converts a calendar time to the slot's time. */
-  public long toSlotTime(long calendarMillis) {
-    return SlotCommandTimes.shiftTime(calendarMillis, getTransaction().getTimeOffset().getMillis());
-  }
-
+  @Override
   public Interpreter getInterpreter() {
     return interpreter;
   }
 
+  @Override
   public Events getEvents() {
     return events;
   }
 
+  @Override
   public Subscriptions getSubscriptions() {
     return subscriptions;
   }
 
+  @Override
   public Correlator getCorrelator() {
     return correlator;
   }
 
+  @Override
   public Jobs getJobs() {
     return jobs;
   }
 
+  @Override
   public SubscriptionBarrier getSubscriptionBarrier() {
     return subscriptionBarrier;
   }
 
+  @Override
   public PendingStarts getPendingStarts() {
     return pendingStarts;
   }
 
+  @Override
   public EventStarts getEventStarts() {
     return eventStarts;
   }
 
+  @Override
   public SiblingBacklogs getSiblingBacklogs() {
     return siblingBacklogs;
   }
 
+  @Override
   public StartLockTransitions getStartLockTransitions() {
     return startLockTransitions;
   }
 
-  public Incidents getIncidents() {
-    return new Incidents(this);
-  }
-
-  public ListedRecords getListedRecords() {
-    return new ListedRecords(this);
-  }
-
-  public Lifecycle getLifecycle() {
-    return new Lifecycle(this);
-  }
-
-  public DueTasks getDueTasks() {
-    return new DueTasks(this);
-  }
-
-  /** Runs steps and correlates messages until everything waits or the budget is spent. */
+  @Override
   public void runUntilIdle() {
     do {
       runSteps();
@@ -240,30 +213,11 @@ public final class Execution {
     state.saveChanges();
   }
 
-  /** Runs {@code action} and all that it causes in {@code transaction}. */
-  public static void executeAction(
-      EngineServices services, Transaction transaction, Consumer<Execution> action) {
-    runTransaction(
-        services,
-        transaction,
-        execution -> {
-          action.accept(execution);
-          execution.finishExecution();
-        });
-  }
-
-  /** Runs the queued steps without correlating messages. */
+  @Override
   public void runSteps() {
     interpreter.runStepQueues();
 
     subscriptions.closeDetached();
     subscriptionBarrier.releaseSettledInstances();
-  }
-
-  public void sendSlotCommand(int slot, SlotCommand.Builder command) {
-    ByteString payload =
-        SlotCommandTimes.shiftTimes(command.build(), -getTransaction().getTimeOffset().getMillis())
-            .toByteString();
-    getTransaction().runAfterSuccess(() -> services.host().sendSlotCommand(slot, payload));
   }
 }

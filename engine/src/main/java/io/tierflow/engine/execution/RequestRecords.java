@@ -94,7 +94,7 @@ public final class RequestRecords {
         && isOfCorrelation != request.getPublishMessage().getRequireCorrelation();
   }
 
-  public void putResponse(Execution execution, Request request, Response response) {
+  public void putResponse(TransactionContext execution, Request request, Response response) {
     ByteString key = createKey(execution.getTransaction(), request);
     if (request.getRequestId().getClientSupplied()) {
       DueTasks tasks = execution.getDueTasks();
@@ -112,7 +112,7 @@ public final class RequestRecords {
   }
 
   /** Gives each completion that {@code instance} holds a record of its own. */
-  public void moveCompletions(Execution execution, Instance instance) {
+  public void moveCompletions(TransactionContext execution, Instance instance) {
     Transaction transaction = execution.getTransaction();
     for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
       KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,8 +48,8 @@ public final class StepGuard {
   }
 
   /** Starts a step of {@code element}. Throws if it failed in an earlier run. */
-  public void beginStep(Execution execution, Element element) throws StepFailure {
-    WorkBudget budget = execution.getState().getBudget();
+  public void beginStep(WorkflowState state, Element element) throws StepFailure {
+    WorkBudget budget = state.getBudget();
     budget.beginStep();
     isInStep = true;
     elementKey = element.getKey();
@@ -66,7 +67,7 @@ public final class StepGuard {
           "Expected to continue " + element + ", but " + limit.getMessage());
     }
     String description = "A step of " + element + " failed";
-    execution
+    state
         .getTransaction()
         .runAfterSuccess(() -> LOG.error("{}, and raised an incident", description, known.cause()));
     throw new StepFailure(ErrorType.UNKNOWN, description + ": " + known.cause());

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.execution.message.DeliveryDelayEstimator;
 import io.tierflow.engine.execution.message.SiblingOrder;
 import io.tierflow.engine.execution.start.StartLockTransitions;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * only for earlier inputs, and for the answers of other channels, which never wait for an instance
  * to settle. So draining has no deadlock. {@link Execution} lists what waits for what.
  */
-public final class SubscriptionBarrier {
+public final class SubscriptionBarrier implements InputBarrier {
   /** Times of two partitions that differ by less than this have no order. */
   private static final long TOLERANCE_MILLIS = DeliveryDelayEstimator.MIN_DELAY_MILLIS;
 
@@ -48,7 +49,7 @@ public final class SubscriptionBarrier {
     DEFERRED
   }
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
 
   /** The longest start delay of the late timers that this transaction has started. */
@@ -69,23 +70,18 @@ public final class SubscriptionBarrier {
   public record LocalAnswer(
       Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
 
-  SubscriptionBarrier(Execution execution) {
+  SubscriptionBarrier(MessageContext execution) {
     this.execution = execution;
   }
 
-  /** The result is final for this transaction only after {@link Execution#runUntilIdle}. */
+  @Override
   public boolean isSettled(Instance instance) {
     return instance.getAttributes().getUndrainedSubscriptionCount() == 0
         && !instance.getAttributes().hasSuccession()
         && !execution.getInterpreter().hasDeferredSteps(instance);
   }
 
-  /**
-   * Returns whether the instance may take a command, timer or live delivery now. A timer that was
-   * due when the input arrived comes first, however long its own task is delayed.
-   *
-   * @param source as in {@link HeldInputs.Input}, or null for an input that was never held
-   */
+  @Override
   public boolean acceptsInput(Instance instance, @Nullable Object source) {
     Holds holds = execution.getServices().holds();
     if (holds.getInputs().precedesBufferedMessages(instance.getKey(), source)
@@ -167,17 +163,17 @@ public final class SubscriptionBarrier {
   /** A held change runs first if it arrived before that timer was due. */
   private Precedence runEarlierTimer(
       Instance instance, Subscription subscription, long boundMillis) {
-    DueTasks dueTasks = execution.getDueTasks();
+    OverdueTimers overdueTimers = new OverdueTimers(execution);
     TimerEntries entries = new TimerEntries(execution, instance);
     if (!instance.tryLoadDueElements()) {
       TimerId entry =
-          dueTasks.findScannedTimer(instance, boundMillis, subscription.getElementKey());
-      if (entry == null && dueTasks.awaitsScan(instance, null, boundMillis)) {
+          overdueTimers.findScannedTimer(instance, boundMillis, subscription.getElementKey());
+      if (entry == null && overdueTimers.awaitsScan(instance, null, boundMillis)) {
         return Precedence.DEFERRED;
       }
       if (entry != null && !entries.isLiveTimer(entry)) {
-        dueTasks.cancelTimer(entry);
-        dueTasks.discardHeldEntry(instance, entry);
+        execution.getDueTasks().cancelTimer(entry);
+        overdueTimers.discardHeldEntry(instance, entry);
         entries.runEntry(entry);
         execution.getState().getBudget().chargeStep();
         return Precedence.INPUT_HAS_RUN;
@@ -193,7 +189,7 @@ public final class SubscriptionBarrier {
       return Precedence.DEFERRED;
     }
     timerDueMillis = timer.id().getDueMillis();
-    dueTasks.discardHeldEntry(instance, timer.id());
+    overdueTimers.discardHeldEntry(instance, timer.id());
     entries.fireBeforeEntry(timer.id());
     execution.runSteps();
     return Precedence.INPUT_HAS_RUN;
@@ -227,10 +223,10 @@ public final class SubscriptionBarrier {
   }
 
   public boolean hasEarlierTimer(Instance instance, @Nullable Object source) {
-    DueTasks dueTasks = execution.getDueTasks();
+    OverdueTimers overdueTimers = new OverdueTimers(execution);
     long boundMillis = getTimerBoundMillis(instance, source);
-    return dueTasks.awaitsScan(instance, source, boundMillis)
-        || !dueTasks.listOverdueTimers(instance, source, boundMillis).isEmpty();
+    return overdueTimers.awaitsScan(instance, source, boundMillis)
+        || !overdueTimers.listOverdueTimers(instance, source, boundMillis).isEmpty();
   }
 
   private long getTimerBoundMillis(Instance instance, @Nullable Object source) {
@@ -238,15 +234,17 @@ public final class SubscriptionBarrier {
     return inputs.getTimerBoundMillis(instance.getKey(), source, execution.getTimeMillis());
   }
 
-  /** Runs {@code input} after the instance has settled. Returns false if too much is held. */
+  @Override
   public boolean tryHoldInput(Instance instance, HeldInputs.Input input) {
-    DueTasks dueTasks = execution.getDueTasks();
-    dueTasks.expediteStepQueue(instance);
+    OverdueTimers overdueTimers = new OverdueTimers(execution);
+    if (StepQueue.hasStoredSteps(instance)) {
+      execution.getDueTasks().expediteStepQueue(instance);
+    }
     long key = instance.getKey();
     long boundMillis = getTimerBoundMillis(instance, input.source());
-    if (!dueTasks.awaitsScan(instance, input.source(), boundMillis)) {
+    if (!overdueTimers.awaitsScan(instance, input.source(), boundMillis)) {
       return tryHoldInput(
-          key, input, dueTasks.listOverdueTimers(instance, input.source(), boundMillis));
+          key, input, overdueTimers.listOverdueTimers(instance, input.source(), boundMillis));
     }
     if (!tryHoldInput(key, input)) {
       return false;
@@ -254,7 +252,7 @@ public final class SubscriptionBarrier {
     // The timers behind the input could fill the queue before the scans end. Letting them pass does
     // not count as a yield, since the pages of a scan could use those up.
     List<ByteString> heldKeys =
-        dueTasks.streamHeldTimers(instance, input.source(), boundMillis).toList();
+        overdueTimers.streamHeldTimers(instance, input.source(), boundMillis).toList();
     DueIndex index = execution.getServices().dueTasks();
     HeldInputs inputs = getInputs();
     int slot = execution.getTransaction().getSlot();
@@ -285,10 +283,12 @@ public final class SubscriptionBarrier {
     return hasCapacity;
   }
 
+  @Override
   public void setTimerDueMillis(long dueMillis) {
     timerDueMillis = dueMillis;
   }
 
+  @Override
   public void onTimerStarted(Instance instance, TimerRecord timer) {
     long delayMillis = timer.getStartDelayMillis();
     if (delayMillis > 0) {

@@ -2,8 +2,8 @@ package io.tierflow.engine.query;
 
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionExecutor;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.engine.state.message.StartLock;
@@ -18,11 +18,11 @@ import java.util.List;
 final class HolderSearch {
   private static final int PAGE_SIZE = 32;
 
-  private final EngineServices services;
+  private final TransactionExecutor executor;
   private final SearchCall call;
 
-  HolderSearch(EngineServices services, SearchCall call) {
-    this.services = services;
+  HolderSearch(TransactionExecutor executor, SearchCall call) {
+    this.executor = executor;
     this.call = call;
   }
 
@@ -47,8 +47,7 @@ final class HolderSearch {
                 .submitTask(
                     call.request().getSlot(),
                     transaction ->
-                        Execution.executeAction(
-                            services,
+                        executor.executeAction(
                             transaction,
                             execution -> examinePage(execution, range, pages.getFirst())));
           }

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.Lifecycle;
 import io.tierflow.engine.execution.flow.UserTasks;
@@ -27,13 +27,13 @@ import java.util.List;
 public final class InstanceQuery {
   private static final int MAX_ELEMENT_COUNT = 200;
 
-  private final Execution execution;
+  private final FlowContext execution;
   private int variableBytes;
   private int maxBytes;
   private boolean exceedsMaxBytes;
   private boolean omitsVariables;
 
-  public InstanceQuery(Execution execution) {
+  public InstanceQuery(FlowContext execution) {
     this.execution = execution;
   }
 

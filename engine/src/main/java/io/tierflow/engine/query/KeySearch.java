@@ -50,7 +50,7 @@ public final class KeySearch {
 
   public void startSearch() {
     if (HolderSearch.lacksHolder(mailbox)) {
-      HolderSearch holders = new HolderSearch(execution.getServices(), call);
+      HolderSearch holders = new HolderSearch(execution.getExecutor(), call);
       KeyRange range = mailbox.startKey(RecordKind.PLACED_INSTANCE).buildRange();
       execution.getTransaction().runAfterSuccess(() -> holders.scanInstances(range));
     } else {

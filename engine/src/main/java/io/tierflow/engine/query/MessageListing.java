@@ -1,8 +1,8 @@
 package io.tierflow.engine.query;
 
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionExecutor;
 import io.tierflow.engine.execution.message.UnconfirmedConsumers;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
@@ -72,13 +72,12 @@ public final class MessageListing {
                   .formatted(MAX_SPILLED_NAME_COUNT)));
       return;
     }
-    EngineServices services = execution.getServices();
+    TransactionExecutor executor = execution.getExecutor();
     call.host()
         .submitTask(
             call.request().getSlot(),
             transaction ->
-                Execution.executeAction(
-                    services,
+                executor.executeAction(
                     transaction,
                     resumed -> {
                       Page.Builder result = new MessageListing(resumed, call).readPage(names);

@@ -7,7 +7,7 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionContext;
 import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.ListedRecords;
 import io.tierflow.engine.schema.IncidentRecord;
@@ -64,7 +64,7 @@ public final class RecordListing {
   }
 
   /** Returns null if the response follows a scan. */
-  public @Nullable Response startListing(Execution execution) {
+  public @Nullable Response startListing(TransactionContext execution) {
     if (query.getInstanceKey() != 0) {
       Element process = execution.getState().findLiveElement(query.getInstanceKey());
       if (process == null || !process.isProcess()) {
@@ -81,7 +81,7 @@ public final class RecordListing {
     return null;
   }
 
-  private void readRecords(Execution execution, Element process) {
+  private void readRecords(TransactionContext execution, Element process) {
     NavigableSet<Long> keys = new TreeSet<>();
     collectKeys(process, keys);
     keys.forEach(key -> execution.getTransaction().prefetchKey(kind.createKey(key)));

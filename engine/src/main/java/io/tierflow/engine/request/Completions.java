@@ -1,7 +1,7 @@
 package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.state.instance.Element;
@@ -15,12 +15,12 @@ import io.tierflow.protocol.schema.Request;
 final class Completions {
   private static final int MAX_INLINE_COUNT = 12;
 
-  private final Execution execution;
+  private final FlowContext execution;
   private final Request request;
   private final long jobKey;
   private final ByteString requestId;
 
-  Completions(Execution execution, Request request) {
+  Completions(FlowContext execution, Request request) {
     this.execution = execution;
     this.request = request;
     this.jobKey = request.getCompleteJob().getJobKey();

@@ -10,7 +10,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.definition.Definitions;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.Lifecycle;
 import io.tierflow.engine.execution.message.MainKeys;
@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class InstanceCommands {
   private static final String INSTANCE = "process instance";
 
-  private final Execution execution;
+  private final MessageContext execution;
 
-  InstanceCommands(Execution execution) {
+  InstanceCommands(MessageContext execution) {
     this.execution = execution;
   }
 

@@ -4,7 +4,7 @@ import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.job.Jobs;
 import io.tierflow.engine.execution.job.LeaseShortening;
 import io.tierflow.engine.query.Rejection;
@@ -23,9 +23,9 @@ final class JobCommands {
   private static final String ENTITY = "job";
   private static final Response OK = Response.getDefaultInstance();
 
-  private final Execution execution;
+  private final FlowContext execution;
 
-  JobCommands(Execution execution) {
+  JobCommands(FlowContext execution) {
     this.execution = execution;
   }
 

@@ -3,7 +3,7 @@ package io.tierflow.engine.request;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.execution.Durations;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.message.Correlator;
 import io.tierflow.engine.execution.message.LiveMessages;
@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes messages. An ordinary publish uses its log entry as request record. */
 final class MessageCommands {
-  private final Execution execution;
+  private final MessageContext execution;
   private final Request request;
 
-  MessageCommands(Execution execution, Request request) {
+  MessageCommands(MessageContext execution, Request request) {
     this.execution = execution;
     this.request = request;
   }

@@ -1,7 +1,7 @@
 package io.tierflow.engine.request;
 
-import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
+import io.tierflow.engine.execution.TransactionContext;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.Request;
@@ -33,14 +33,14 @@ final class PollClaims {
       new Rejection(Response.Status.ALREADY_EXISTS, "Another call with this key may hold jobs")
           .toResponse();
 
-  private final Execution execution;
+  private final TransactionContext execution;
   private final RequestRecords records;
   private final Request request;
   private final StorePollResult command;
   private final List<PollClaim> otherClaims = new ArrayList<>();
   private @Nullable PollClaim ownClaim;
 
-  PollClaims(Execution execution, Request request) {
+  PollClaims(TransactionContext execution, Request request) {
     this.execution = execution;
     this.request = request;
     records = execution.getServices().requestRecords();

@@ -3,7 +3,7 @@ package io.tierflow.engine.request;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.query.SearchCall;
 import io.tierflow.engine.schema.InstanceRef;
@@ -26,7 +26,7 @@ final class PublicationGate {
   /** Bounds the reads of one transaction. */
   private static final int PAGE_SIZE = 32;
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final SearchCall call;
   private final PublishMessage command;
 
@@ -42,14 +42,14 @@ final class PublicationGate {
 
   record AwaitedInstance(Instance instance, Cursor cursor) {}
 
-  PublicationGate(Execution execution, SearchCall call) {
+  PublicationGate(MessageContext execution, SearchCall call) {
     this.execution = execution;
     this.call = call;
     command = call.request().getPublishMessage();
   }
 
   /** Returns false, without any read, if {@code request} need not pass the gate. */
-  static boolean mayAwaitTimers(Execution execution, Request request) {
+  static boolean mayAwaitTimers(MessageContext execution, Request request) {
     PublishMessage command = request.getPublishMessage();
     return (command.getTimeToLiveMillis() <= 0 || command.getRequireCorrelation())
         && !command.getCorrelationKey().isEmpty()

@@ -40,7 +40,7 @@ final class SignalCommands {
     BroadcastSignal command = request.getBroadcastSignal();
     if (!hasPassedBarrier) {
       EngineHost.Task task =
-          RequestExecutor.createTask(execution.getServices(), gateway, request, true, null);
+          RequestExecutor.createTask(execution.getExecutor(), gateway, request, true, null);
       if (!signals.tryDelaySignal(
           new SignalBarrier.NamedSource(call, command.getName()),
           request.getSerializedSize(),

@@ -1,15 +1,10 @@
 package io.tierflow.engine.state;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Parser;
 import io.tierflow.engine.api.Transaction;
-import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordSection;
-import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.definition.DefinitionCache;
-import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
@@ -19,7 +14,6 @@ import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.Keys;
-import io.tierflow.protocol.Slots;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -31,50 +25,15 @@ import org.jspecify.annotations.Nullable;
  * The instances and mailboxes that one transaction has loaded. Callers change them in memory, and
  * {@link #saveChanges} writes each changed record once.
  */
-public final class WorkflowState {
-  private final Transaction transaction;
-  private final Definitions definitions;
-  private final WorkBudget budget;
+public final class WorkflowState extends SlotRecords {
   private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>(2);
   private final Map<Long, Instance> instances = new LinkedHashMap<>(2);
 
   /** The values of {@link #instances}, over which each step iterates several times. */
   private final List<Instance> loadedInstances = new ArrayList<>(1);
 
-  private @Nullable Map<ByteString, ByteString> newRecords;
-
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
-    this.transaction = transaction;
-    this.budget =
-        new WorkBudget(
-            transaction.getWorkMeter(),
-            transaction.getWorkLimit().orElse(WorkBudget.DEFAULT_LIMIT));
-    this.definitions = new Definitions(transaction, cache);
-  }
-
-  public Transaction getTransaction() {
-    return transaction;
-  }
-
-  public Definitions getDefinitions() {
-    return definitions;
-  }
-
-  public WorkBudget getBudget() {
-    return budget;
-  }
-
-  public <R> @Nullable R readRecord(ByteString key, Parser<R> parser) {
-    return Records.readRecord(transaction, key, parser);
-  }
-
-  /** Starts a key in the transaction's slot. */
-  public KeyBuilder startKey(RecordKind kind) {
-    return kind.startKey(transaction.getSlot());
-  }
-
-  public boolean ownsCorrelationKey(String correlationKey) {
-    return Slots.getSlotOfCorrelationKey(correlationKey) == transaction.getSlot();
+    super(transaction, cache);
   }
 
   /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
@@ -111,7 +70,7 @@ public final class WorkflowState {
    * @param placementKey a correlation key of this slot, or the empty string
    */
   public Instance createInstance(Definition definition, String placementKey) {
-    long key = Instance.generateInstanceKey(transaction);
+    long key = Instance.generateInstanceKey(getTransaction());
     Mailbox mailbox = placementKey.isEmpty() ? null : getMailbox(placementKey);
     return addInstance(Instance.create(this, key, definition, mailbox));
   }
@@ -151,7 +110,7 @@ public final class WorkflowState {
 
   /** Returns the instance to which a key that a client sent belongs or belonged, or null. */
   public @Nullable Instance findInstanceOfKey(long key) {
-    if (Keys.getSlot(key) != transaction.getSlot()) {
+    if (Keys.getSlot(key) != getTransaction().getSlot()) {
       return null;
     }
     for (Instance loaded : loadedInstances) {
@@ -163,7 +122,7 @@ public final class WorkflowState {
     if (blockStart == key) {
       return readKeyRecord(key);
     }
-    transaction.prefetchKey(RecordKind.PUBLIC_KEY.createKey(key));
+    getTransaction().prefetchKey(RecordKind.PUBLIC_KEY.createKey(key));
     Instance instance = readKeyRecord(blockStart);
     return instance != null && instance.isInKeyBlock(key) ? instance : readKeyRecord(key);
   }
@@ -172,21 +131,11 @@ public final class WorkflowState {
   public void saveChanges() {
     loadedInstances.forEach(Instance::saveInstance);
     mailboxes.values().forEach(Mailbox::saveMailbox);
-    if (newRecords != null) {
-      newRecords.forEach(transaction::put);
-    }
-  }
-
-  /** Returns the records that {@link #saveChanges} puts, under keys that have never been used. */
-  public Map<ByteString, ByteString> getNewRecords() {
-    if (newRecords == null) {
-      newRecords = new LinkedHashMap<>();
-    }
-    return newRecords;
+    saveNewRecords();
   }
 
   private @Nullable Instance readKeyRecord(long key) {
-    budget.chargeRead();
+    getBudget().chargeRead();
     KeyRecord record = readRecord(RecordKind.PUBLIC_KEY.createKey(key), KeyRecord.parser());
     if (record == null) {
       return null;

@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution.flow;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.state.instance.Element;
 
@@ -13,22 +13,22 @@ import io.tierflow.engine.state.instance.Element;
  */
 public interface Behavior {
   /** Begins the element's work. The default completes at once. */
-  default void start(Execution execution, Element element) throws StepFailure {
+  default void start(FlowContext execution, Element element) throws StepFailure {
     execution.getInterpreter().completeElement(element);
   }
 
   /** Called on an active element after a child was removed, or on its own request. */
-  default void resumeElement(Execution execution, Element element) throws StepFailure {}
+  default void resumeElement(FlowContext execution, Element element) throws StepFailure {}
 
   /** Called when {@code child} has applied its output mappings, before it is removed. */
-  default void onChildCompleted(Execution execution, Element element, Element child)
+  default void onChildCompleted(FlowContext execution, Element element, Element child)
       throws StepFailure {}
 
   /** Passes the token on. The default takes all outgoing flows. */
-  default void leaveElement(Execution execution, Element element) throws StepFailure {
+  default void leaveElement(FlowContext execution, Element element) throws StepFailure {
     execution.getInterpreter().takeFlows(element, element.getNode().getOutgoing());
   }
 
   /** Deletes the behavior's own records when the element is removed, for whatever reason. */
-  default void releaseRecords(Execution execution, Element element) {}
+  default void releaseRecords(FlowContext execution, Element element) {}
 }

@@ -14,7 +14,7 @@ import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.execution.timer.Timers;
@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Subscribes elements to catch events, and carries out an event that occurs. */
 public final class Events {
-  private final Execution execution;
+  private final FlowContext execution;
 
-  public Events(Execution execution) {
+  public Events(FlowContext execution) {
     this.execution = execution;
   }
 
@@ -144,7 +144,7 @@ public final class Events {
   /** Carries out a message or signal event as a step, which raises an incident if it fails. */
   public void receiveMessage(Element owner, FlowNode event, ByteString variables) {
     try {
-      execution.getStepGuard().beginStep(execution, owner);
+      execution.getStepGuard().beginStep(execution.getState(), owner);
       triggerEvent(owner, event, Records.splitVariables(variables));
     } catch (StepFailure failure) {
       FailedEvent.Builder failed = FailedEvent.newBuilder().setEventIndex(event.getIndex());
@@ -201,7 +201,7 @@ public final class Events {
 
   private void runTimerStep(Element owner, TimerRecord timer) {
     try {
-      execution.getStepGuard().beginStep(execution, owner);
+      execution.getStepGuard().beginStep(execution.getState(), owner);
       Timers calculator = new Timers(execution.getTransaction());
       FlowNode event = owner.getDefinition().getNode(timer.getEventIndex());
       TimerRecord postponed = calculator.tryPostpone(timer, event, owner.getVariables());
@@ -237,7 +237,7 @@ public final class Events {
     }
     FlowNode event = owner.getDefinition().getNode(failed.getEventIndex());
     try {
-      execution.getStepGuard().beginStep(execution, owner);
+      execution.getStepGuard().beginStep(execution.getState(), owner);
       if (!isInterrupting(event) && owner.getState() == ElementState.ACTIVE) {
         subscribeEvent(owner, event, ((CatchEvent) event).getDefinition());
       }

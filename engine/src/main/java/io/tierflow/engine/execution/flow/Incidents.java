@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.WorkflowState;
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Incidents {
   private static final int MAX_MESSAGE_LENGTH = 10_000;
 
-  private final Execution execution;
+  private final FlowContext execution;
 
-  public Incidents(Execution execution) {
+  public Incidents(FlowContext execution) {
     this.execution = execution;
   }
 

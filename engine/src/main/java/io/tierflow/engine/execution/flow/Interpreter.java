@@ -11,7 +11,7 @@ import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.state.WorkBudget;
@@ -35,7 +35,7 @@ public final class Interpreter {
   /** Stops a model that multiplies its tokens without end. */
   private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
 
-  private final Execution execution;
+  private final FlowContext execution;
   private final Map<Long, StepQueue> stepQueues = new LinkedHashMap<>(2);
 
   /** Most transactions have one instance, and then need no lookup. */
@@ -46,7 +46,7 @@ public final class Interpreter {
 
   private final Removals removals;
 
-  public Interpreter(Execution execution) {
+  public Interpreter(FlowContext execution) {
     this.execution = execution;
     this.removals = new Removals(execution);
   }
@@ -276,7 +276,7 @@ public final class Interpreter {
   }
 
   Behavior getBehavior(Element element) {
-    return execution.getServices().behaviors().apply(element.getNode());
+    return execution.getBehavior(element.getNode());
   }
 
   private @Nullable StepQueue findStepQueue(Instance instance) {
@@ -291,7 +291,7 @@ public final class Interpreter {
     }
     Behavior behavior = getBehavior(element);
     try {
-      execution.getStepGuard().beginStep(execution, element);
+      execution.getStepGuard().beginStep(execution.getState(), element);
       switch (element.getState()) {
         case ACTIVATING -> runActivation(element, behavior);
         case COMPLETING, LEAVING -> runCompletion(element, behavior);

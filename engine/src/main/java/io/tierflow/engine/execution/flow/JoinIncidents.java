@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import java.util.List;
@@ -29,7 +29,7 @@ final class JoinIncidents {
 
   /** Gives an incident to the keys of {@code awaitedJoinsByGateway}, and to no other gateway. */
   static void updateIncidents(
-      Execution execution, Element scope, Map<FlowNode, List<FlowNode>> awaitedJoinsByGateway) {
+      FlowContext execution, Element scope, Map<FlowNode, List<FlowNode>> awaitedJoinsByGateway) {
     for (int index : List.copyOf(scope.getDetails().getDeadlockedJoinsMap().keySet())) {
       if (!awaitedJoinsByGateway.containsKey(scope.getDefinition().getNode(index))) {
         removeIncident(execution, scope, index);
@@ -42,7 +42,7 @@ final class JoinIncidents {
     });
   }
 
-  static void removeIncident(Execution execution, Element scope, int gatewayIndex) {
+  static void removeIncident(FlowContext execution, Element scope, int gatewayIndex) {
     if (scope.getDetails().containsDeadlockedJoins(gatewayIndex)) {
       Element owner = findOwner(scope, gatewayIndex);
       scope.editDetails().removeDeadlockedJoins(gatewayIndex);
@@ -53,7 +53,7 @@ final class JoinIncidents {
   }
 
   private static void raiseIncident(
-      Execution execution, Element scope, FlowNode gateway, List<FlowNode> awaitedJoins) {
+      FlowContext execution, Element scope, FlowNode gateway, List<FlowNode> awaitedJoins) {
     Element owner = scope.addChild(gateway);
     owner.setState(ElementState.ACTIVE);
     scope.editDetails().putDeadlockedJoins(gateway.getIndex(), owner.getKey());

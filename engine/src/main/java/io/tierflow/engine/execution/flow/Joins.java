@@ -4,7 +4,7 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.bpmn.model.ParallelGateway;
 import io.tierflow.bpmn.model.SequenceFlow;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.WorkBudget;
@@ -20,7 +20,7 @@ public final class Joins {
   private Joins() {}
 
   /** Returns whether the flow's target is to be activated now; otherwise the token waits. */
-  static boolean acceptToken(Execution execution, Element source, SequenceFlow flow) {
+  static boolean acceptToken(FlowContext execution, Element source, SequenceFlow flow) {
     FlowNode target = flow.getTarget();
     boolean isJoin = target instanceof ParallelGateway || target instanceof InclusiveGateway;
     if (!isJoin || target.getIncoming().size() == 1) {
@@ -40,7 +40,7 @@ public final class Joins {
    * Fires an inclusive gateway of {@code scope} that expects no more tokens. Without one, raises
    * the incidents of the gateways that wait for each other, and ends those of all others.
    */
-  public static void resumeJoins(Execution execution, Element scope) {
+  public static void resumeJoins(FlowContext execution, Element scope) {
     Set<FlowNode> joins = new LinkedHashSet<>();
     for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
       joins.add(getFlow(scope, tokens).getTarget());
@@ -65,7 +65,7 @@ public final class Joins {
   }
 
   /** Activates {@code gateway} with the tokens that it has. */
-  public static void fireGateway(Execution execution, Element scope, FlowNode gateway) {
+  public static void fireGateway(FlowContext execution, Element scope, FlowNode gateway) {
     consumeTokens(execution, scope, gateway);
     execution.getInterpreter().activateElement(scope, gateway);
     // Another gateway may be ready too, and this one may never end.
@@ -138,7 +138,7 @@ public final class Joins {
         .chargeCost(WorkBudget.UNITS_PER_STEP + comparisonCount / COMPARISONS_PER_UNIT);
   }
 
-  private static void consumeTokens(Execution execution, Element scope, FlowNode gateway) {
+  private static void consumeTokens(FlowContext execution, Element scope, FlowNode gateway) {
     JoinIncidents.removeIncident(execution, scope, gateway.getIndex());
     gateway.getIncoming().forEach(incoming -> addTokens(scope, incoming, -1));
   }

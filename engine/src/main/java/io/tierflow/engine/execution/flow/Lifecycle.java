@@ -6,7 +6,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.DueTasks;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends root instances. */
 public final class Lifecycle {
-  private final Execution execution;
+  private final FlowContext execution;
 
-  public Lifecycle(Execution execution) {
+  public Lifecycle(FlowContext execution) {
     this.execution = execution;
   }
 
@@ -66,9 +66,7 @@ public final class Lifecycle {
   void endInstance(Element root, boolean isCompleted) {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
-      execution
-          .getStartLockTransitions()
-          .releaseLock(instance, root.getDefinition().getProcessId());
+      execution.releaseStartLock(instance, root.getDefinition().getProcessId());
     }
     execution.getServices().requestRecords().moveCompletions(execution, instance);
     boolean storesResult = instance.getAttributes().getStoreResult();

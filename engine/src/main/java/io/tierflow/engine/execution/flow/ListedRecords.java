@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.RecordChange;
+import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.protocol.Keys;
 import io.tierflow.runtime.KeyRange;
@@ -27,10 +27,10 @@ public final class ListedRecords {
   /** Each transaction of an unsettled instance writes its held changes again. */
   private static final int MAX_HELD_BYTES = 16 << 10;
 
-  private final Execution execution;
+  private final WorkflowState state;
 
-  public ListedRecords(Execution execution) {
-    this.execution = execution;
+  public ListedRecords(WorkflowState state) {
+    this.state = state;
   }
 
   /** The last field of a marker's key is the key of its owner. */
@@ -44,7 +44,7 @@ public final class ListedRecords {
   }
 
   public void putRecord(Instance instance, ByteString key, ByteString value) {
-    execution.getState().getBudget().chargeBytes(value.size());
+    state.getBudget().chargeBytes(value.size());
     instance.getAttributes().addHeldChanges(RecordChange.newBuilder().setKey(key).setValue(value));
   }
 
@@ -58,7 +58,7 @@ public final class ListedRecords {
     writeChanges(attributes);
     if (attributes.getHasListMarker()) {
       attributes.clearHasListMarker();
-      Transaction transaction = execution.getTransaction();
+      Transaction transaction = state.getTransaction();
       for (RecordKind kind : KINDS) {
         ByteString key = createStepMarkerKey(kind, instance.getKey());
         // Format 2 gave a step's marker the key of a removal's.
@@ -74,9 +74,7 @@ public final class ListedRecords {
     if (!attributes.getHasListMarker() && getHeldBytes(attributes) > MAX_HELD_BYTES) {
       attributes.setHasListMarker(true);
       for (RecordKind kind : KINDS) {
-        execution
-            .getTransaction()
-            .put(createStepMarkerKey(kind, instance.getKey()), ByteString.EMPTY);
+        state.getTransaction().put(createStepMarkerKey(kind, instance.getKey()), ByteString.EMPTY);
       }
     }
     if (attributes.getHasListMarker()) {
@@ -87,18 +85,18 @@ public final class ListedRecords {
   /** {@code ownerKey} is that of the element of a removal task. */
   public void putMarker(long ownerKey) {
     KINDS.forEach(
-        kind -> execution.getTransaction().put(createMarkerKey(kind, ownerKey), ByteString.EMPTY));
+        kind -> state.getTransaction().put(createMarkerKey(kind, ownerKey), ByteString.EMPTY));
   }
 
   public void deleteMarker(long ownerKey) {
-    KINDS.forEach(kind -> execution.getTransaction().delete(createMarkerKey(kind, ownerKey)));
+    KINDS.forEach(kind -> state.getTransaction().delete(createMarkerKey(kind, ownerKey)));
   }
 
   private void writeChanges(InstanceAttributes.Builder attributes) {
     if (attributes.getHeldChangesCount() == 0) {
       return;
     }
-    Transaction transaction = execution.getTransaction();
+    Transaction transaction = state.getTransaction();
     for (RecordChange change : attributes.getHeldChangesList()) {
       if (change.hasValue()) {
         transaction.put(change.getKey(), change.getValue());

@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution.flow;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.instance.Element;
@@ -12,12 +12,12 @@ import java.util.Deque;
  * so ending a scope takes constant time however many elements it contains.
  */
 final class Removals {
-  private final Execution execution;
+  private final FlowContext execution;
 
   /** Elements that have ended, or whose first child may have. */
   private final Deque<Element> positions = new ArrayDeque<>(0);
 
-  Removals(Execution execution) {
+  Removals(FlowContext execution) {
     this.execution = execution;
   }
 

@@ -8,7 +8,7 @@ import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.DueTasks;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.StepQueuePage;
@@ -37,7 +37,7 @@ public final class StepQueue {
 
   private static final int MAX_PAGE_KEY_COUNT = 256;
 
-  private final Execution execution;
+  private final FlowContext execution;
   private final Instance instance;
   private final InstanceAttributes.Builder attributes;
 
@@ -50,7 +50,7 @@ public final class StepQueue {
   /** The interpreter's queue of runnable step queues has this one. */
   boolean isRunnable;
 
-  StepQueue(Execution execution, Instance instance) {
+  StepQueue(FlowContext execution, Instance instance) {
     this.execution = execution;
     this.instance = instance;
     this.attributes = instance.getAttributes();

@@ -1,9 +1,7 @@
 package io.tierflow.engine.execution.job;
 
-import io.tierflow.engine.api.EngineHost;
-import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.job.JobConsumer;
 import io.tierflow.engine.schema.ElementRef;
@@ -18,14 +16,13 @@ import io.tierflow.engine.state.instance.Element;
  * job that was requeued before therefore keeps the credit of {@code consumer}, and precedes the
  * other inputs. A first hold does not, or an outage would let each new job delay the others.
  */
-record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer)
-    implements EngineHost.Task {
+record HeldJob(ElementRef job, JobConsumer consumer) {
   /** The backoff of a job beyond the limit of held inputs. */
   private static final long BACKOFF_MILLIS = 1_000;
 
-  static void holdJob(Execution execution, Element element, JobConsumer consumer) {
+  static void holdJob(FlowContext execution, Element element, JobConsumer consumer) {
     EngineServices services = execution.getServices();
-    HeldJob task = new HeldJob(services, element.getRef(), consumer);
+    HeldJob task = new HeldJob(element.getRef(), consumer);
     // See Jobs.addToBacklog.
     boolean wasRequeued = element.getDetails().getJob().getSequence() == element.getKey();
     if (task.holdOrDelayJob(execution, element) && wasRequeued) {
@@ -39,8 +36,9 @@ record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer)
   }
 
   /** Returns whether the job is held. */
-  private boolean holdOrDelayJob(Execution execution, Element element) {
-    HeldInputs.Input input = new HeldInputs.Input(job, 0, this);
+  private boolean holdOrDelayJob(FlowContext execution, Element element) {
+    HeldInputs.Input input =
+        new HeldInputs.Input(job, 0, execution.getExecutor().createTask(this::offerJob));
     boolean isHeld = execution.getSubscriptionBarrier().tryHoldInput(element.getInstance(), input);
     if (!isHeld) {
       execution.getJobs().delayJob(element, BACKOFF_MILLIS);
@@ -48,12 +46,7 @@ record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer)
     return isHeld;
   }
 
-  @Override
-  public void executeTransaction(Transaction transaction) {
-    Execution.executeAction(services, transaction, this::offerJob);
-  }
-
-  private void offerJob(Execution execution) {
+  private void offerJob(FlowContext execution) {
     Element element = execution.getState().findElement(job);
     if (element == null
         || !element.isLive()
@@ -73,7 +66,7 @@ record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer)
     }
   }
 
-  private void releaseCredit(Execution execution) {
+  private void releaseCredit(FlowContext execution) {
     execution.getTransaction().runAfterSuccess(() -> consumer.releaseCredit(job.getElementKey()));
   }
 }

@@ -14,7 +14,7 @@ import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.ErrorType;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.job.JobConsumer;
@@ -47,11 +47,11 @@ import org.jspecify.annotations.Nullable;
 public final class Jobs {
   private static final int MAX_DIRECT_LEASE_COUNT = 64;
 
-  private final Execution execution;
+  private final FlowContext execution;
   private final Set<Element> activatable = new LinkedHashSet<>();
   private int pushedBytes;
 
-  public Jobs(Execution execution) {
+  public Jobs(FlowContext execution) {
     this.execution = execution;
   }
 
@@ -294,7 +294,7 @@ public final class Jobs {
   boolean leaseJob(Element element, JobConsumer consumer) {
     boolean isSkipped = false;
     try {
-      execution.getStepGuard().beginStep(execution, element);
+      execution.getStepGuard().beginStep(execution.getState(), element);
       pushLeasedJob(element, consumer);
     } catch (StepFailure failure) {
       isSkipped = consumer.hasPayloadLimit();

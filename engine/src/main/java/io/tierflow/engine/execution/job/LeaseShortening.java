@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.LeaseRecord;
 import io.tierflow.engine.state.instance.Element;
@@ -18,7 +18,7 @@ public final class LeaseShortening {
    * Makes the lease of {@code entry} end after {@code timeoutMillis}, or at its original deadline
    * if that is sooner. Does nothing if the lease has ended or was updated.
    */
-  public static void shortenLease(Execution execution, KeyValue entry, long timeoutMillis) {
+  public static void shortenLease(FlowContext execution, KeyValue entry, long timeoutMillis) {
     LeaseRecord.Builder lease =
         Records.parseRecord(LeaseRecord.parser(), entry.value()).toBuilder();
     Element element = execution.getJobs().findLeasedJob(entry);
@@ -44,7 +44,7 @@ public final class LeaseShortening {
    * Removes the gateway from the lease of {@code element}, and restores its full deadline. It is
    * then neither shortened nor offered to that gateway.
    */
-  public static void confirmDelivery(Execution execution, Element element) {
+  public static void confirmDelivery(FlowContext execution, Element element) {
     LeaseRecord lease = readLease(execution, element);
     if (lease.hasGatewayIncarnation()) {
       long deadlineMillis =
@@ -56,13 +56,13 @@ public final class LeaseShortening {
     }
   }
 
-  private static LeaseRecord readLease(Execution execution, Element element) {
+  private static LeaseRecord readLease(FlowContext execution, Element element) {
     ByteString value = execution.getTransaction().get(execution.getJobs().createLeaseKey(element));
     return Records.parseRecord(LeaseRecord.parser(), requireNonNullElse(value, ByteString.EMPTY));
   }
 
   /** Ends the lease of the due {@code entry}, unless it was shortened and has time remaining. */
-  public static void expireLease(Execution execution, KeyValue entry, long remainingMillis) {
+  public static void expireLease(FlowContext execution, KeyValue entry, long remainingMillis) {
     LeaseRecord lease = Records.parseRecord(LeaseRecord.parser(), entry.value());
     if (remainingMillis > 0 && lease.getOriginalDeadlineMillis() > execution.getTimeMillis()) {
       shortenLease(execution, entry, remainingMillis);

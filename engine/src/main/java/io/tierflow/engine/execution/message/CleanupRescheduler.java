@@ -3,8 +3,7 @@ package io.tierflow.engine.execution.message;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionExecutor;
 import io.tierflow.engine.index.RangeScanner;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.protocol.Limits;
@@ -23,12 +22,14 @@ public final class CleanupRescheduler {
   private final EngineHost host;
   private final RangeScanner scanner;
 
-  public CleanupRescheduler(EngineServices services) {
+  public CleanupRescheduler(TransactionExecutor executor) {
 
-    this.host = services.host();
+    this.host = executor.services().host();
     this.scanner =
         new RangeScanner(
-            host, services.dueTasks()::mayHaveEntries, entry -> createTask(services, entry));
+            host,
+            executor.services().dueTasks()::mayHaveEntries,
+            entry -> createTask(executor, entry));
   }
 
   public void acquireSlots(SlotRange slots) {
@@ -57,13 +58,14 @@ public final class CleanupRescheduler {
   }
 
   /** The end of a transaction schedules the tasks of each channel that it has loaded. */
-  private static EngineHost.@Nullable Task createTask(EngineServices services, KeyValue entry) {
+  private static EngineHost.@Nullable Task createTask(
+      TransactionExecutor executor, KeyValue entry) {
     DueTask task = Records.parseRecord(DueTask.parser(), entry.value());
     if (!task.hasCleanup()) {
       return null;
     }
     return transaction ->
-        Execution.executeAction(
-            services, transaction, execution -> execution.getState().getChannel(task.getCleanup()));
+        executor.executeAction(
+            transaction, execution -> execution.getState().getChannel(task.getCleanup()));
   }
 }

@@ -2,7 +2,7 @@ package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.Definitions;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.start.EventStarts;
 import io.tierflow.engine.schema.Delivery;
 import io.tierflow.engine.schema.InstanceRef;
@@ -35,7 +35,7 @@ public final class Correlator {
   /** Bounds the search for an older message, which would be quadratic in a fan-out. */
   private static final int MAX_COMPARED_REQUESTS = 16;
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final Deque<MatchRequest> requests = new ArrayDeque<>(2);
 
   private final List<Channel> matchedChannels = new ArrayList<>(1);
@@ -52,7 +52,7 @@ public final class Correlator {
   /** {@code subscriberKey} restricts the matching of a signal group to one subscriber, unless 0. */
   private record MatchRequest(Channel channel, SubscriberGroup group, long subscriberKey) {}
 
-  public Correlator(Execution execution) {
+  public Correlator(MessageContext execution) {
     this.execution = execution;
   }
 
@@ -366,7 +366,7 @@ public final class Correlator {
    * publication order. The request with the oldest message never yields, so matching ends.
    */
   private boolean isOlderMessageQueued(long messageKey) {
-    return messageKey != Deliveries.NO_MESSAGE
+    return messageKey != MessageLog.NO_MESSAGE
         && requests.stream()
             .limit(MAX_COMPARED_REQUESTS)
             .filter(other -> !other.channel().isSignal())
@@ -423,7 +423,7 @@ public final class Correlator {
             ? publishedStarts.get(processId)
             : findStart(channel, processId);
     if (start == null) {
-      execution.getServices().suspendedStarts().addEntry(execution, channel, processId, message);
+      execution.getSuspendedStarts().addEntry(execution, channel, processId, message);
       return true;
     }
     Channel older =

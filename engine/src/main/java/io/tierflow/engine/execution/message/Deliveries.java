@@ -2,7 +2,7 @@ package io.tierflow.engine.execution.message;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import io.tierflow.engine.outbox.Outbox;
@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * is answered. A batch is either all buffered or all {@linkplain LiveMessages live}.
  */
 final class Deliveries {
-  /** Above every message key. */
-  static final long NO_MESSAGE = Long.MAX_VALUE;
 
   private static final int MAX_BATCH_COUNT = 128;
   private static final int MAX_BATCH_BYTES = 64 * 1024;
@@ -42,7 +40,7 @@ final class Deliveries {
   private static final long MAX_RETURNED_DELIVERY_MILLIS =
       2 * DeliveryDelayEstimator.MIN_DELAY_MILLIS;
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final Channel channel;
   private final SubscriberGroup group;
 
@@ -54,7 +52,7 @@ final class Deliveries {
     OUT_OF_BUDGET
   }
 
-  Deliveries(Execution execution, Channel channel, SubscriberGroup group) {
+  Deliveries(MessageContext execution, Channel channel, SubscriberGroup group) {
     this.execution = execution;
     this.channel = channel;
     this.group = group;
@@ -74,13 +72,13 @@ final class Deliveries {
   long peekLocalMessageKey() {
     long subscriberKey = group.getFirstSubscriberKey();
     if (subscriberKey == 0 || !isLocal(subscriberKey)) {
-      return NO_MESSAGE;
+      return MessageLog.NO_MESSAGE;
     }
     Subscriber subscriber = channel.getSubscriber(subscriberKey);
     MessageCursor cursor = channel.getCursor(group, subscriber);
     BufferedMessage message =
         cursor.getPendingSubscriberKey() == 0 ? cursor.searchFirst(subscriber).message() : null;
-    return message == null ? NO_MESSAGE : message.getKey();
+    return message == null ? MessageLog.NO_MESSAGE : message.getKey();
   }
 
   /**
@@ -365,7 +363,7 @@ final class Deliveries {
   /** Returns the key of the oldest message of another name that must precede {@code message}. */
   private long findSiblingMessageKey(Subscriber subscriber, BufferedMessage message) {
     return isLive(subscriber, message)
-        ? NO_MESSAGE
+        ? MessageLog.NO_MESSAGE
         : execution.getSiblingBacklogs().findOldestKey(channel, group, subscriber);
   }
 

@@ -1,7 +1,7 @@
 package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.api.EngineHost;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionContext;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
@@ -16,11 +16,11 @@ import java.util.function.Predicate;
  * messages, so a message that is consumed at once costs nothing.
  */
 final class ExpiredMessages {
-  private final Execution execution;
+  private final TransactionContext execution;
   private final Channel channel;
   private final ChannelAttributes.Builder attributes;
 
-  ExpiredMessages(Execution execution, Channel channel) {
+  ExpiredMessages(TransactionContext execution, Channel channel) {
     this.execution = execution;
     this.channel = channel;
     attributes = channel.getAttributes();

@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionContext;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
@@ -36,7 +36,7 @@ public final class LiveMessages {
    * Buffers the live messages of the processes that have lost their last subscriber, and answers
    * the publications that are no longer live. Must follow all matching.
    */
-  static void resolveMessages(Execution execution, Channel channel) {
+  static void resolveMessages(TransactionContext execution, Channel channel) {
     for (SubscriberGroup group : channel.getGroups().getLoaded()) {
       if (group.hasLostSubscriber()) {
         group.setAwaitingStart(tryAwaitStart(execution, channel, group));
@@ -56,7 +56,7 @@ public final class LiveMessages {
   }
 
   /** Starts the TTLs of the held messages that are no longer live. Must follow all matching. */
-  static void releaseHeldMessages(Execution execution, Channel channel) {
+  static void releaseHeldMessages(TransactionContext execution, Channel channel) {
     long heldPosition = channel.getAttributes().getFirstHeldPosition();
     if (heldPosition == 0) {
       return;
@@ -75,7 +75,8 @@ public final class LiveMessages {
    * Starts the TTLs from position {@code start} to {@code end} exclusive. After a delay shorter
    * than an outage they count from the publication, which saves rewriting pages.
    */
-  public static void startTimeToLive(Execution execution, MessageLog log, long start, long end) {
+  public static void startTimeToLive(
+      TransactionContext execution, MessageLog log, long start, long end) {
     BufferedMessage first = log.findMessage(start);
     long nowMillis = execution.getTimeMillis();
     if (first != null
@@ -87,12 +88,12 @@ public final class LiveMessages {
   /** Returns a value above every key if no message is live. */
   public static long getFirstLiveKey(Channel channel) {
     BufferedMessage message = findFirstLive(channel);
-    return message == null ? Deliveries.NO_MESSAGE : message.getKey();
+    return message == null ? MessageLog.NO_MESSAGE : message.getKey();
   }
 
   /** Returns true, and makes sure that matching resumes, if a start of the process is undecided. */
   private static boolean tryAwaitStart(
-      Execution execution, Channel channel, SubscriberGroup group) {
+      TransactionContext execution, Channel channel, SubscriberGroup group) {
     StartLock lock = channel.getMailbox().findStartLock(group.getProcessId());
     if (lock == null) {
       return group.getStartPosition() != 0 && channel.getGroups().isUnmatched(group);
@@ -113,7 +114,7 @@ public final class LiveMessages {
   }
 
   private static void bufferReturnedMessages(
-      Execution execution, Channel channel, SubscriberGroup group) {
+      TransactionContext execution, Channel channel, SubscriberGroup group) {
     MessageLog log = channel.getLog();
     BufferedMessage first = log.findMessage(channel.getGroups().getUnconsumedLivePosition(group));
     if (first != null) {

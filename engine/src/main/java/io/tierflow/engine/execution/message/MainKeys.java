@@ -7,7 +7,7 @@ import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * life, the instance subscribes to a channel of that key to which nobody can publish.
  */
 public final class MainKeys {
-  private final Execution execution;
+  private final FlowContext execution;
 
-  public MainKeys(Execution execution) {
+  public MainKeys(FlowContext execution) {
     this.execution = execution;
   }
 

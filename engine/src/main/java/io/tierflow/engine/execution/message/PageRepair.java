@@ -1,7 +1,6 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.HiddenPages;
@@ -14,12 +13,7 @@ import io.tierflow.engine.state.message.SubscriberGroup;
 public final class PageRepair {
   private PageRepair() {}
 
-  static void scheduleRepair(Execution execution, Channel channel) {
-    DueTask.Builder task = DueTask.newBuilder().setPageRepair(channel.getRef());
-    execution.getDueTasks().scheduleTask(execution.getTimeMillis() + 1, task);
-  }
-
-  public static void continueRepair(Execution execution, Channel channel) {
+  public static void continueRepair(MessageContext execution, Channel channel) {
     Correlator correlator = execution.getCorrelator();
     for (SubscriberGroup group : channel.getGroups().loadAll()) {
       correlator.requestMatch(channel, group, 0);
@@ -31,11 +25,12 @@ public final class PageRepair {
       }
     }
     if (channel.getAttributes().getRepairPosition() != 0) {
-      scheduleRepair(execution, channel);
+      execution.getDueTasks().schedulePageRepair(channel);
     }
   }
 
-  private static void publishCopy(Execution execution, Channel channel, BufferedMessage hidden) {
+  private static void publishCopy(
+      MessageContext execution, Channel channel, BufferedMessage hidden) {
     long nowMillis = execution.getTimeMillis();
     long remainingMillis = Math.max(0, hidden.getExpiryMillis() - nowMillis);
     if (remainingMillis > 0 || isAwaited(channel, hidden)) {

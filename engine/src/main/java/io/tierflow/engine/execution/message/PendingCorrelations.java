@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingCorrelation;
@@ -56,7 +56,7 @@ public final class PendingCorrelations {
   }
 
   /** Records and answers the requests whose outcome is known. Must follow all matching. */
-  public static void settleRequests(Execution execution, Channel channel) {
+  public static void settleRequests(MessageContext execution, Channel channel) {
     ChannelAttributes.Builder record = channel.getAttributes();
     if (record.getPendingCorrelationsCount() == 0) {
       return;
@@ -95,7 +95,7 @@ public final class PendingCorrelations {
   }
 
   private static void answerRequest(
-      Execution execution, PendingCorrelation pending, Response response) {
+      MessageContext execution, PendingCorrelation pending, Response response) {
     if (pending.hasRequest()) {
       execution
           .getServices()

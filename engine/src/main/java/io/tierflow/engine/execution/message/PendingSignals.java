@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingSignal;
@@ -60,7 +60,7 @@ public final class PendingSignals {
   }
 
   /** Acknowledges the signals that no subscriber has left to apply. Must follow all matching. */
-  public static void settleSignals(Execution execution, Channel channel) {
+  public static void settleSignals(MessageContext execution, Channel channel) {
     ChannelAttributes.Builder record = channel.getAttributes();
     if (record.getPendingSignalsCount() == 0) {
       return;
@@ -72,7 +72,7 @@ public final class PendingSignals {
           || execution.getPendingStarts().isPending(pending.getKey())) {
         record.addPendingSignals(pending);
       } else if (pending.getOutboxId() != 0) {
-        new Signals(execution).acknowledgeSignal(pending.getOutboxId());
+        new SignalSender(execution).acknowledgeSignal(pending.getOutboxId());
       } else {
         HeldAnswers answers = execution.getServices().holds().getAnswers();
         Response response = Response.newBuilder().setKey(pending.getKey()).build();

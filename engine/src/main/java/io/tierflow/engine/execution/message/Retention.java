@@ -1,7 +1,7 @@
 package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.state.message.BufferedMessage;
@@ -20,9 +20,9 @@ public final class Retention {
 
   private static final long MAX_LINGERING_KIBIBYTES = 32;
 
-  private final Execution execution;
+  private final FlowContext execution;
 
-  public Retention(Execution execution) {
+  public Retention(FlowContext execution) {
     this.execution = execution;
   }
 
@@ -87,7 +87,7 @@ public final class Retention {
     MessageLog log = channel.getLog();
     channel.completeUpgrade();
     if (channel.hasNewRepair()) {
-      PageRepair.scheduleRepair(execution, channel);
+      execution.getDueTasks().schedulePageRepair(channel);
       scheduleExpiry(channel, log.sealHiddenTail());
     }
     LiveMessages.releaseHeldMessages(execution, channel);

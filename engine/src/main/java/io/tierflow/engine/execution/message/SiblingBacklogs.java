@@ -2,7 +2,7 @@ package io.tierflow.engine.execution.message;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.schema.BacklogHead;
 import io.tierflow.engine.schema.BacklogHeads;
 import io.tierflow.engine.state.message.BufferedMessage;
@@ -32,14 +32,14 @@ public final class SiblingBacklogs {
   /** Bounds the reads for one delivery. Beyond it, an instance counts as waiting in every queue. */
   private static final int MAX_VISITED_SUBSCRIBERS = 16;
 
-  private final Execution execution;
+  private final MessageContext execution;
   private @Nullable Map<KeyAndProcess, Heads> headsByProcess;
 
   private record KeyAndProcess(Mailbox mailbox, String processId) {}
 
   private record Heads(Map<String, BacklogHead> byName, BacklogHeads stored) {}
 
-  public SiblingBacklogs(Execution execution) {
+  public SiblingBacklogs(MessageContext execution) {
     this.execution = execution;
   }
 
@@ -50,7 +50,7 @@ public final class SiblingBacklogs {
   long findOldestKey(Channel channel, SubscriberGroup group, Subscriber subscriber) {
     Heads heads = group.hasUndrainedKeys() ? findHeads(channel, group) : null;
     BacklogHead head = heads == null ? null : findOldestHead(heads, channel, group, subscriber);
-    return head == null ? Deliveries.NO_MESSAGE : head.getMessageKey();
+    return head == null ? MessageLog.NO_MESSAGE : head.getMessageKey();
   }
 
   /** Updates the group's head, and queues the matching of each instance's oldest other one. */

@@ -3,7 +3,7 @@ package io.tierflow.engine.execution.message;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.api.Transaction;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.TransactionContext;
 import io.tierflow.engine.schema.DrainingKey;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
@@ -40,7 +40,7 @@ public final class SiblingOrder {
    * marks the members.
    */
   static List<SlotCommand.Builder> createSetOpens(
-      Execution execution, Collection<SlotCommand.Builder> opens) {
+      TransactionContext execution, Collection<SlotCommand.Builder> opens) {
     Map<SiblingSet, List<SlotCommand.Builder>> opensBySet = new LinkedHashMap<>(2);
     for (SlotCommand.Builder open : opens) {
       SubscriptionAddress address = open.getSubscription();
@@ -137,7 +137,9 @@ public final class SiblingOrder {
   }
 
   private static SlotCommand.Builder createSetOpen(
-      Execution execution, DrainingKey.Builder draining, List<SlotCommand.Builder> members) {
+      TransactionContext execution,
+      DrainingKey.Builder draining,
+      List<SlotCommand.Builder> members) {
     Transaction transaction = execution.getTransaction();
     SlotCommand.Builder first = members.getFirst();
     OpenSubscription.Builder open = first.getOpen().toBuilder().setIsSet(true);

@@ -5,50 +5,33 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.definition.Definitions;
-import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
-import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.InstanceClock;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
-import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
-import io.tierflow.protocol.Slots;
 
 /**
- * Carries signals to the slot of their name and publishes them there. A signal is published after a
- * round of the {@link SignalBarrier}, and matches exactly the subscribers registered by then.
+ * Publishes signals in the slot of their name. A signal is published after a round of the {@link
+ * SignalBarrier}, and matches exactly the subscribers registered by then.
  */
 public final class Signals {
-  private final Execution execution;
+  private final MessageContext execution;
 
   /** The source of a held input that sends a thrown signal. */
   private record UnsentSignal(long outboxId) {}
 
-  public Signals(Execution execution) {
+  public Signals(MessageContext execution) {
     this.execution = execution;
-  }
-
-  /**
-   * Broadcasts a signal exactly once, and completes {@code thrower} when it is acknowledged. It
-   * goes through the outbox even within one slot. The acknowledgement has no event time, so the
-   * entry holds the purge bound at the logical time from which the thrower's next waits count.
-   */
-  public void throwSignal(Element thrower, String name, ByteString variables) {
-    long outboxId = execution.getTransaction().generateKey();
-    sendSignal(
-        ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
-        variables,
-        thrower.getInstance().getClock().getMillis());
   }
 
   /**
@@ -102,23 +85,6 @@ public final class Signals {
   }
 
   /**
-   * Starts an instance exactly once in a pseudo-random slot. All messages without a correlation key
-   * share one slot, and their instances must not. The start travels as a signal whose name no model
-   * can contain, and which therefore needs no barrier.
-   */
-  public void startInOtherSlot(StartSubscription start, long messageKey, ByteString variables) {
-    long outboxId = execution.getTransaction().generateKey();
-    sendSignal(
-        ThrownSignal.newBuilder()
-            .setOutboxId(outboxId)
-            .setName("\0" + outboxId)
-            .setStart(start)
-            .setStartMessageKey(messageKey),
-        variables,
-        execution.getTimeMillis());
-  }
-
-  /**
    * A signal that the barrier or its channel has no room for, and a start whose deployment has not
    * reached this partition, get no answer and are resent.
    */
@@ -134,7 +100,7 @@ public final class Signals {
       long definitionKey = signal.getStart().getDefinitionKey();
       Definitions definitions = execution.getState().getDefinitions();
       if (definitions.isSealed(definitionKey)) {
-        acknowledgeSignal(signal.getOutboxId());
+        new SignalSender(execution).acknowledgeSignal(signal.getOutboxId());
       } else if (definitions.findByKey(definitionKey) != null) {
         long key = publishThrown(signal, ByteString.EMPTY);
         Channel channel = getChannel(signal.getName());
@@ -147,7 +113,10 @@ public final class Signals {
         publishThrown(signal, signal.getVariables());
       }
     } else {
-      EngineHost.Task task = createPublishTask(execution.getServices(), signal);
+      EngineHost.Task task =
+          execution
+              .getExecutor()
+              .createTask(delayed -> new Signals(delayed).receiveSignal(signal, true));
       tryDelaySignal(
           new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
           signal.getSerializedSize(),
@@ -184,11 +153,6 @@ public final class Signals {
     }
   }
 
-  void acknowledgeSignal(long outboxId) {
-    execution.sendSlotCommand(
-        Keys.getSlot(outboxId), SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId));
-  }
-
   /** Completing the thrower is an input. If it cannot be held, the signal's resend repeats it. */
   private boolean tryHoldAcknowledgement(ThrownSignal signal) {
     Long outboxId = signal.getOutboxId();
@@ -197,34 +161,12 @@ public final class Signals {
       return false;
     }
     SlotCommand command = SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId).build();
-    EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
+    EngineHost.Task task = SlotCommands.createTask(execution, command);
     execution
         .getSubscriptionBarrier()
         .tryHoldInput(
             instance, new HeldInputs.Input(outboxId, 0, task, HeldInputs.Effect.CHANGE, 0));
     return true;
-  }
-
-  private static EngineHost.Task createPublishTask(EngineServices services, ThrownSignal signal) {
-    return transaction ->
-        Execution.executeAction(
-            services, transaction, delayed -> new Signals(delayed).receiveSignal(signal, true));
-  }
-
-  private void sendSignal(
-      ThrownSignal.Builder signal, ByteString variables, long purgeBoundMillis) {
-    signal.setVariables(variables).setThrowTimeMillis(execution.getTimeMillis());
-    OutboxRecord entry =
-        OutboxRecord.newBuilder()
-            .setTargetSlot(Slots.getSlotOfCorrelationKey(signal.getName()))
-            .setCommand(SlotCommand.newBuilder().setSignal(signal))
-            .setPurgeBoundMillis(purgeBoundMillis)
-            .build();
-    execution.getState().getBudget().chargeBytes(signal.getVariables().size());
-    execution
-        .getServices()
-        .signalOutbox()
-        .putEntry(execution.getTransaction(), signal.getOutboxId(), entry);
   }
 
   /**
@@ -250,7 +192,7 @@ public final class Signals {
 
   private void acknowledgeUnlessPending(ThrownSignal signal) {
     if (!PendingSignals.containsOutboxId(getChannel(signal.getName()), signal.getOutboxId())) {
-      acknowledgeSignal(signal.getOutboxId());
+      new SignalSender(execution).acknowledgeSignal(signal.getOutboxId());
     }
   }
 

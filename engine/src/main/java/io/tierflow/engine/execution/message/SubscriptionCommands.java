@@ -1,8 +1,7 @@
 package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.api.EngineHost;
-import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes a command that a channel has sent to one of this slot's subscriptions. */
 public final class SubscriptionCommands {
-  private final Execution execution;
+  private final MessageContext execution;
   private final SlotCommand command;
   private final SubscriptionAddress address;
   private final Outbox outbox;
@@ -32,7 +31,7 @@ public final class SubscriptionCommands {
   /** Equal for the repeats of one delivery. */
   private record DeliverySource(long subscriptionKey, long firstMessageKey) {}
 
-  public SubscriptionCommands(Execution execution, SlotCommand command) {
+  public SubscriptionCommands(MessageContext execution, SlotCommand command) {
     this.execution = execution;
     this.command = command;
     address = command.getSubscription();
@@ -191,12 +190,10 @@ public final class SubscriptionCommands {
 
   /** Each repeat advances the deferred steps. An answer would cost a resend timeout per message. */
   private void repeatDelivery() {
-    EngineServices services = execution.getServices();
+    EngineHost host = execution.getServices().host();
+    EngineHost.Task task = SlotCommands.createTask(execution, command);
     int slot = execution.getTransaction().getSlot();
-    execution
-        .getTransaction()
-        .runAfterSuccess(
-            () -> services.host().submitTask(slot, SlotCommands.createTask(services, command)));
+    execution.getTransaction().runAfterSuccess(() -> host.submitTask(slot, task));
   }
 
   /** Applies each message to a settled instance, and answers only while it is settled. */
@@ -269,7 +266,7 @@ public final class SubscriptionCommands {
     // The answer for an applied message needs a settled instance.
     HeldInputs.Effect effect =
         hasAppliedAny(subscription) ? HeldInputs.Effect.NONE : HeldInputs.Effect.CHANGE;
-    EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
+    EngineHost.Task task = SlotCommands.createTask(execution, command);
     execution
         .getSubscriptionBarrier()
         .tryHoldInput(

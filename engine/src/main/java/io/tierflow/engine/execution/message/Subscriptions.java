@@ -3,7 +3,8 @@ package io.tierflow.engine.execution.message;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.EventSubscriptions;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.execution.timer.TimerSteps;
@@ -39,14 +40,14 @@ import org.jspecify.annotations.Nullable;
  * <p>An open leaves at once. A close shows the instance's step, so it waits for {@link
  * SubscriptionBarrier}.
  */
-public final class Subscriptions {
+public final class Subscriptions implements EventSubscriptions {
   /** Beyond this many held closes, that of a subscription which no client has seen is not held. */
   private static final int MAX_OPTIONAL_HELD_CLOSES = 64;
 
   /** Per transaction. Any further one is closed, and a later wait opens a new subscription. */
   private static final int MAX_KEPT_DETACHED = 16;
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final List<DetachedSubscription> detached = new ArrayList<>();
 
   /** By subscription key: this transaction's opens in its own slot that are not drained yet. */
@@ -57,7 +58,7 @@ public final class Subscriptions {
 
   private record DetachedSubscription(Element process, Subscription record) {}
 
-  public Subscriptions(Execution execution) {
+  public Subscriptions(MessageContext execution) {
     this.execution = execution;
   }
 
@@ -74,6 +75,7 @@ public final class Subscriptions {
             .orElse(null);
   }
 
+  @Override
   public void openSubscription(Element owner, FlowNode event, String name, String correlationKey) {
     Element process = owner.getProcess();
     Subscription subscription =
@@ -121,6 +123,7 @@ public final class Subscriptions {
     return SiblingOrder.hasSibling(remoteOpens.values(), instance, subscription);
   }
 
+  @Override
   public void detachSubscriptions(Element owner, Predicate<FlowNode> filter) {
     for (long key : owner.takeSubscriptionKeys()) {
       Subscription record = requireNonNull(owner.getInstance().findSubscription(key));
@@ -148,7 +151,7 @@ public final class Subscriptions {
     }
   }
 
-  /** Loads what {@link #storeDetached} stored, before {@code instance} takes its next step. */
+  @Override
   public void restoreDetached(Instance instance) {
     StepQueueRecord.Builder stepQueue = instance.getAttributes().getStepQueueBuilder();
     for (DetachedRecord stored : stepQueue.getDetachedSubscriptionsList()) {

@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.UnconfirmedConsumer;
 import io.tierflow.engine.state.instance.Instance;
@@ -52,7 +52,7 @@ public final class UnconfirmedConsumers {
   }
 
   /** Removes the settled instances of this transaction, and those whose messages are purged. */
-  static void removeSettled(Execution execution, Channel channel) {
+  static void removeSettled(FlowContext execution, Channel channel) {
     if (channel.getAttributes().getUnconfirmedConsumersCount() == 0) {
       return;
     }

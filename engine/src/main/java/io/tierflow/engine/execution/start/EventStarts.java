@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.Definition;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.message.MainKeys;
 import io.tierflow.engine.execution.message.PendingCorrelations;
-import io.tierflow.engine.execution.message.Signals;
+import io.tierflow.engine.execution.message.SignalSender;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DeferredStartsRecord;
 import io.tierflow.engine.schema.StartSubscription;
@@ -32,14 +32,14 @@ public final class EventStarts {
   /** Also the most starts per transaction, whose definitions may all have to be loaded. */
   private static final int STARTS_PER_PAGE = 32;
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final List<StartSubscription> deferredStarts = new ArrayList<>(0);
   private DeferredStartsRecord.@Nullable Builder deferredRecord;
 
   /** The instances that this transaction has started for the message that it published. */
   private int startedCount;
 
-  public EventStarts(Execution execution) {
+  public EventStarts(MessageContext execution) {
     this.execution = execution;
   }
 
@@ -194,7 +194,7 @@ public final class EventStarts {
   private void startInOtherSlot(
       StartSubscription start, ChannelRef channel, long messageKey, ByteString variables) {
     execution.getPendingStarts().addStart(channel, messageKey);
-    new Signals(execution).startInOtherSlot(start, messageKey, variables);
+    new SignalSender(execution).startInOtherSlot(start, messageKey, variables);
   }
 
   private ByteString createPageKey(long messageKey, int startIndex) {

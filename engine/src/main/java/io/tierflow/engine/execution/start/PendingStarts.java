@@ -3,7 +3,7 @@ package io.tierflow.engine.execution.start;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.message.LiveMessages;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelRef;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingStarts {
 
-  private final Execution execution;
+  private final MessageContext execution;
   private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
 
   private final Map<Long, BufferedMessage> unansweredMessagesByKey = new HashMap<>(0);
@@ -34,11 +34,11 @@ public final class PendingStarts {
 
   private record LocalStart(ChannelRef channel, long messageKey, Instance instance) {}
 
-  public PendingStarts(Execution execution) {
+  public PendingStarts(MessageContext execution) {
     this.execution = execution;
   }
 
-  /** Must follow {@link Execution#runUntilIdle}. */
+  /** Must follow {@link MessageContext#runUntilIdle}. */
   public boolean isPending(long messageKey) {
     countLocalStarts();
     return findRecord(messageKey) != null;
@@ -91,7 +91,7 @@ public final class PendingStarts {
         .runAfterSuccess(() -> answers.releaseCondition(new HeldAnswers.StartsSettled(messageKey)));
   }
 
-  /** Must follow {@link Execution#runUntilIdle}. */
+  /** Must follow {@link MessageContext#runUntilIdle}. */
   public void countLocalStarts() {
     for (LocalStart start : uncountedStarts) {
       if (!execution.getSubscriptionBarrier().isSettled(start.instance())) {

@@ -2,7 +2,7 @@ package io.tierflow.engine.execution.start;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
  * journal/successions.md.
  */
 public final class StartLockTransitions {
-  private final Execution execution;
+  private final MessageContext execution;
 
   /** The new holders, in this transaction, of locks for which publications are held. */
   private final List<Long> yieldingHolderKeys = new ArrayList<>(0);
 
-  public StartLockTransitions(Execution execution) {
+  public StartLockTransitions(MessageContext execution) {
     this.execution = execution;
   }
 

@@ -2,8 +2,8 @@ package io.tierflow.engine.execution.start;
 
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
-import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
+import io.tierflow.engine.execution.TransactionExecutor;
 import java.util.List;
 import java.util.Set;
 
@@ -15,27 +15,26 @@ import java.util.Set;
 public final class StartTimerTasks {
   private static final long RETRY_INTERVAL_MILLIS = 10_000;
 
-  private final EngineServices services;
+  private final TransactionExecutor executor;
   private final Set<String> failedProcessIds;
   private long nextRetryMillis;
 
-  public StartTimerTasks(EngineServices services) {
-    this.services = services;
-    failedProcessIds = services.failedStartProcessIds();
+  public StartTimerTasks(TransactionExecutor executor) {
+    this.executor = executor;
+    failedProcessIds = executor.services().failedStartProcessIds();
   }
 
   /** Does nothing unless this partition owns the slot of {@code processId}. */
   public void reconcileTimers(String processId) {
     int slot = StartTimers.getSlot(processId);
-    if (!services.host().ownsSlot(slot)) {
+    if (!executor.services().host().ownsSlot(slot)) {
       return;
     }
     EngineHost.Task task =
         new EngineHost.Task() {
           @Override
           public void executeTransaction(Transaction transaction) {
-            Execution.executeAction(
-                services, transaction, execution -> updateTimers(execution, processId));
+            executor.executeAction(transaction, execution -> updateTimers(execution, processId));
           }
 
           @Override
@@ -43,11 +42,11 @@ public final class StartTimerTasks {
             failedProcessIds.add(processId);
           }
         };
-    services.host().submitTask(slot, task);
+    executor.services().host().submitTask(slot, task);
   }
 
   public void onTick() {
-    long nowMillis = services.host().getMonotonicMillis();
+    long nowMillis = executor.services().host().getMonotonicMillis();
     if (!failedProcessIds.isEmpty() && nowMillis >= nextRetryMillis) {
       nextRetryMillis = nowMillis + RETRY_INTERVAL_MILLIS;
       List<String> processIds = List.copyOf(failedProcessIds);
@@ -56,7 +55,7 @@ public final class StartTimerTasks {
     }
   }
 
-  private void updateTimers(Execution execution, String processId) {
+  private void updateTimers(FlowContext execution, String processId) {
     StartTimers timers = new StartTimers(execution, processId);
     if (!timers.reconcileTimers()) {
       timers.retryInvalidTimer();

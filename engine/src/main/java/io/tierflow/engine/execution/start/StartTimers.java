@@ -10,7 +10,7 @@ import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.definition.Definitions;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.timer.DateTimerRescheduler;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.execution.timer.Timers;
@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class StartTimers {
   private static final int MAX_REPLACED_VERSION_COUNT = 64;
 
-  private final Execution execution;
+  private final FlowContext execution;
   private final String processId;
   private final ByteString storageKey;
   private final StartTimersRecord.Builder record;
 
-  public StartTimers(Execution execution, String processId) {
+  public StartTimers(FlowContext execution, String processId) {
     this.execution = execution;
     this.processId = processId;
     this.storageKey =

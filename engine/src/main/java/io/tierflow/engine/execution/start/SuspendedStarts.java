@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.ActionExecutor;
+import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.index.RangeScanner;
 import io.tierflow.engine.schema.SuspendedStart;
@@ -16,7 +17,6 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * The index of the channels whose next start message waits for no lock, but for its start event,
@@ -32,13 +32,7 @@ public final class SuspendedStarts {
   /** The slots that need a new pass over their entries. */
   private final BitSet unscannedSlots = new BitSet();
 
-  /** As {@link Execution#executeAction}. */
-  @FunctionalInterface
-  public interface ActionExecutor {
-    void executeAction(Transaction transaction, Consumer<Execution> action);
-  }
-
-  public SuspendedStarts(EngineHost host, ActionExecutor executor) {
+  public SuspendedStarts(EngineHost host, ActionExecutor<MessageContext> executor) {
     BiConsumer<Transaction, KeyValue> check =
         (transaction, entry) ->
             executor.executeAction(
@@ -59,7 +53,7 @@ public final class SuspendedStarts {
 
   /** Repeating this for the same unexpired {@code message} adds no entry. */
   public void addEntry(
-      Execution execution, Channel channel, String processId, BufferedMessage message) {
+      MessageContext execution, Channel channel, String processId, BufferedMessage message) {
     Transaction transaction = execution.getTransaction();
     // The TTL of a message that is still held may begin at any time.
     long dueMillis =
@@ -100,7 +94,7 @@ public final class SuspendedStarts {
     scanner.onTick();
   }
 
-  private static void resumeIfPossible(Execution execution, ByteString key) {
+  private static void resumeIfPossible(MessageContext execution, ByteString key) {
     WorkflowState state = execution.getState();
     SuspendedStart entry = state.readRecord(key, SuspendedStart.parser());
     if (entry == null) {

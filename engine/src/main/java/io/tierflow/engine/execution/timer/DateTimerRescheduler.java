@@ -5,8 +5,8 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
-import io.tierflow.engine.execution.EngineServices;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
+import io.tierflow.engine.execution.TransactionExecutor;
 import io.tierflow.engine.execution.start.StartTimers;
 import io.tierflow.engine.index.TaskQueue;
 import io.tierflow.engine.schema.DueTask;
@@ -33,16 +33,16 @@ public final class DateTimerRescheduler {
   private static final int PAGE_SIZE = 32;
   private static final long RETRY_INTERVAL_MILLIS = 10_000;
 
-  private final EngineServices services;
+  private final TransactionExecutor executor;
   private final EngineHost host;
   private @Nullable Batch batch;
 
   /** The monotonic time at which to look for slots that need a review. */
   private long nextSearchMillis = Long.MAX_VALUE;
 
-  public DateTimerRescheduler(EngineServices services) {
-    this.services = services;
-    this.host = services.host();
+  public DateTimerRescheduler(TransactionExecutor executor) {
+    this.executor = executor;
+    this.host = executor.services().host();
   }
 
   /** Abandons the current batch, whose slots or offsets may have changed. */
@@ -61,7 +61,7 @@ public final class DateTimerRescheduler {
     for (int slot = 0; slot < Slots.COUNT && ranges.size() < SLOTS_PER_BATCH; slot++) {
       if (host.needsDateReview(slot) && host.ownsSlot(slot)) {
         slots.set(slot);
-        if (services.dueTasks().mayHaveEntries(slot)) {
+        if (executor.services().dueTasks().mayHaveEntries(slot)) {
           ranges.add(RecordKind.DUE_TASK.startKey(slot).buildRange());
         }
       }
@@ -72,7 +72,7 @@ public final class DateTimerRescheduler {
     }
   }
 
-  private static void reviewEntry(Execution execution, DueTask task) {
+  private static void reviewEntry(FlowContext execution, DueTask task) {
     if (task.hasStartTimerProcessId()) {
       new StartTimers(execution, task.getStartTimerProcessId()).moveTimersToDates();
       return;
@@ -88,7 +88,7 @@ public final class DateTimerRescheduler {
     }
   }
 
-  private static void reviewElement(Execution execution, @Nullable Element owner) {
+  private static void reviewElement(FlowContext execution, @Nullable Element owner) {
     if (owner == null || !owner.isLive()) {
       return;
     }
@@ -151,8 +151,7 @@ public final class DateTimerRescheduler {
           new EngineHost.Task() {
             @Override
             public void executeTransaction(Transaction transaction) {
-              Execution.executeAction(
-                  services, transaction, execution -> reviewEntry(execution, task));
+              executor.executeAction(transaction, execution -> reviewEntry(execution, task));
               transaction.runAfterSuccess(() -> {
                 taskCount--;
                 continueIfIdle();

@@ -2,7 +2,7 @@ package io.tierflow.engine.execution.timer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -48,11 +48,11 @@ public final class TimerEntries {
             .thenComparing(DueTimer::id, FIRING_ORDER);
   }
 
-  private final Execution execution;
+  private final FlowContext execution;
   private final Instance instance;
   private final InstanceAttributes.Builder attributes;
 
-  public TimerEntries(Execution execution, Instance instance) {
+  public TimerEntries(FlowContext execution, Instance instance) {
     this.execution = execution;
     this.instance = instance;
     this.attributes = instance.getAttributes();

@@ -6,7 +6,7 @@ import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.definition.Definition;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -24,18 +24,17 @@ import org.jspecify.annotations.Nullable;
  * that of the process and therefore fires nothing.
  */
 public final class TimerSteps {
-  public static final int MARKER_INDEX = 0;
-
   private TimerSteps() {}
 
   public static CaughtNames getCaughtNames(
-      Execution execution, Instance instance, Function<ExecutableProcess, CaughtNames> getNames) {
+      FlowContext execution, Instance instance, Function<ExecutableProcess, CaughtNames> getNames) {
     Definition definition = findDefinition(execution, instance);
     return definition == null ? CaughtNames.NONE : getNames.apply(definition.process());
   }
 
   /** {@code firedDueMillis} is the due time of the timer that this transaction fired, or 0. */
-  public static void reportUnsettled(Execution execution, Instance instance, long firedDueMillis) {
+  public static void reportUnsettled(
+      FlowContext execution, Instance instance, long firedDueMillis) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
     CaughtNames signals = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
     var events = new TimerProgress.CaughtEvents(signals, mayCatchMessages(execution, instance));
@@ -62,7 +61,7 @@ public final class TimerSteps {
   }
 
   /** Reports a timer whose entry is due now, and which counts as due {@code delayMillis} ago. */
-  public static void reportLateTimer(Execution execution, Instance instance, long delayMillis) {
+  public static void reportLateTimer(FlowContext execution, Instance instance, long delayMillis) {
     TimerProgress progress = execution.getServices().timerProgress();
     long entryMillis = execution.getCalendarMillis();
     Set<String> names = listSignalNames(execution, instance);
@@ -73,7 +72,7 @@ public final class TimerSteps {
             () -> progress.onLateTimer(entryMillis - delayMillis, entryMillis, names, hasMessages));
   }
 
-  public static void recordMessage(Execution execution, Instance instance) {
+  public static void recordMessage(FlowContext execution, Instance instance) {
     if (instance.getAttributes().getTimerStepDueMillis() != 0) {
       Set<String> names = listSignalNames(execution, instance);
       TimerProgress progress = execution.getServices().timerProgress();
@@ -83,7 +82,7 @@ public final class TimerSteps {
   }
 
   /** Ends the timer's step, if any, of an instance that has settled. */
-  public static void endStep(Execution execution, Instance instance) {
+  public static void endStep(FlowContext execution, Instance instance) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
     if (attributes.getTimerStepDueMillis() != 0) {
       execution.getTransaction().delete(execution.getDueTasks().createStepMarkerKey(instance));
@@ -92,7 +91,7 @@ public final class TimerSteps {
   }
 
   /** Loads the marker's instance, which {@link SubscriptionBarrier} then reports. */
-  public static void runMarker(Execution execution, ByteString markerKey, InstanceRef owner) {
+  public static void runMarker(FlowContext execution, ByteString markerKey, InstanceRef owner) {
     Instance instance = execution.getState().findInstance(owner);
     if (instance == null
         || !execution.getDueTasks().createStepMarkerKey(instance).equals(markerKey)) {
@@ -101,7 +100,7 @@ public final class TimerSteps {
   }
 
   /** An instance that has ended has the definition of its pending successor, or none. */
-  private static @Nullable Definition findDefinition(Execution execution, Instance instance) {
+  private static @Nullable Definition findDefinition(FlowContext execution, Instance instance) {
     if (instance.getAttributes().hasSuccession()) {
       String processId = instance.getAttributes().getSuccession().getProcessId();
       return execution.getState().getDefinitions().findLatest(processId);
@@ -110,11 +109,11 @@ public final class TimerSteps {
     return root == null ? null : root.getDefinition();
   }
 
-  private static boolean mayCatchMessages(Execution execution, Instance instance) {
+  private static boolean mayCatchMessages(FlowContext execution, Instance instance) {
     return !getCaughtNames(execution, instance, ExecutableProcess::getCaughtMessages).isEmpty();
   }
 
-  private static Set<String> listSignalNames(Execution execution, Instance instance) {
+  private static Set<String> listSignalNames(FlowContext execution, Instance instance) {
     CaughtNames names = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
     return names.hasUnknownNames() ? Set.of(SignalBarrier.ANY_NAME) : names.constantNames();
   }

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.schema.DrainingKey;
 import io.tierflow.engine.schema.InstanceAttributes;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class DrainingKeys {
   private static final int MAX_INLINE_COUNT = 8;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final long instanceKey;
   private final InstanceAttributes.Builder attributes;
 
@@ -35,7 +35,7 @@ public final class DrainingKeys {
   /** Their entries are updated together, so that one round of reads loads all. */
   private final List<Subscription> removedSubscriptions = new ArrayList<>(1);
 
-  DrainingKeys(WorkflowState state, long instanceKey, InstanceAttributes.Builder attributes) {
+  DrainingKeys(SlotRecords state, long instanceKey, InstanceAttributes.Builder attributes) {
     this.state = state;
     this.instanceKey = instanceKey;
     this.attributes = attributes;

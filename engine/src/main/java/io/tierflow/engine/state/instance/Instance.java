@@ -15,7 +15,7 @@ import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.schema.TreeNode;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.message.Mailbox;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,7 +58,7 @@ public final class Instance {
           (instance, subscription, writer) ->
               subscription.encode(writer, instance.getMailboxKey()));
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final long key;
   private final RecordSection stored;
   private final InstanceAttributes.Builder attributes;
@@ -85,7 +85,7 @@ public final class Instance {
   private long prefetchedBlockStart;
 
   public Instance(
-      WorkflowState state, long key, RecordSection stored, @Nullable Mailbox embeddingMailbox) {
+      SlotRecords state, long key, RecordSection stored, @Nullable Mailbox embeddingMailbox) {
     this.state = state;
     this.key = key;
     this.stored = stored;
@@ -143,7 +143,7 @@ public final class Instance {
   }
 
   public static Instance create(
-      WorkflowState state, long key, Definition definition, @Nullable Mailbox mailbox) {
+      SlotRecords state, long key, Definition definition, @Nullable Mailbox mailbox) {
     Mailbox embedding = mailbox != null && mailbox.getInstanceKey() == 0 ? mailbox : null;
     Instance instance = new Instance(state, key, RecordSection.EMPTY, embedding);
     if (embedding != null) {
@@ -359,7 +359,7 @@ public final class Instance {
     return stored.isEmpty();
   }
 
-  WorkflowState getState() {
+  SlotRecords getState() {
     return state;
   }
 

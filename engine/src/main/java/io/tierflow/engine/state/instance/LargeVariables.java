@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -22,11 +22,11 @@ final class LargeVariables {
   /** The work of building a key and adding a mutation. */
   private static final int RECORD_COST = 32;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final long scopeKey;
   private final Map<String, byte[]> loadedValues = new HashMap<>();
 
-  LargeVariables(WorkflowState state, long scopeKey) {
+  LargeVariables(SlotRecords state, long scopeKey) {
     this.state = state;
     this.scopeKey = scopeKey;
   }

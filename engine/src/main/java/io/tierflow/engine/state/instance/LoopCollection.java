@@ -6,7 +6,7 @@ import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.LoopChunk;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoopCollection {
   private static final int CHUNK_ITEM_COUNT = 64;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final RecordKind kind;
   private final long bodyKey;
   private final int itemCount;

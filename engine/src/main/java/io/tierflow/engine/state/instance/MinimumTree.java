@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.TreeEntry;
 import io.tierflow.engine.schema.TreeNode;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,13 +34,13 @@ public final class MinimumTree {
   /** A child's id is that of its parent followed by its digit. */
   private static final long ROOT_ID = 1;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final TreeNode.Builder root;
   private final LongFunction<ByteString> nodeKeyFactory;
   private final Map<Long, TreeNode.Builder> loadedNodesById = new HashMap<>(0);
   private final Set<Long> changedNodeIds = new LinkedHashSet<>(0);
 
-  MinimumTree(WorkflowState state, TreeNode root, LongFunction<ByteString> nodeKeyFactory) {
+  MinimumTree(SlotRecords state, TreeNode root, LongFunction<ByteString> nodeKeyFactory) {
     this.state = state;
     this.root = root.toBuilder();
     this.nodeKeyFactory = nodeKeyFactory;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ public final class SpillMap<O, V> {
       BiFunction<O, RecordReader, V> decode,
       Encoder<O, V> encoder) {}
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final O owner;
   private final Layout<O, V> layout;
 
@@ -63,7 +63,7 @@ public final class SpillMap<O, V> {
 
   private int spilledCount;
 
-  public SpillMap(WorkflowState state, O owner, Layout<O, V> layout, RecordReader reader) {
+  public SpillMap(SlotRecords state, O owner, Layout<O, V> layout, RecordReader reader) {
     this.state = state;
     this.owner = owner;
     this.layout = layout;

@@ -12,7 +12,7 @@ import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.schema.LoopRecord;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,7 +48,7 @@ public final class VariableScope implements VariableLookup {
 
   private final Element element;
   private final StoredElement stored;
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final VariableTable values;
   private final boolean isLoopBody;
 

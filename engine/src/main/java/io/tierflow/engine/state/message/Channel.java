@@ -8,7 +8,7 @@ import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.ChannelRef;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
 import java.util.Collection;
 import java.util.Iterator;
@@ -35,7 +35,7 @@ public final class Channel {
           (_, reader) -> Subscriber.decode(reader),
           (_, subscriber, writer) -> subscriber.encode(writer));
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final Mailbox mailbox;
   private final String name;
   private final ChannelAttributes.Builder attributes;
@@ -53,7 +53,7 @@ public final class Channel {
   /** {@link #completeUpgrade} has run in this transaction. */
   private boolean isUpgradeComplete;
 
-  Channel(WorkflowState state, Mailbox mailbox, String name, RecordReader reader) {
+  Channel(SlotRecords state, Mailbox mailbox, String name, RecordReader reader) {
     this.state = state;
     this.isUpgraded = reader.getVersion() < 3;
     this.mailbox = mailbox;

@@ -3,7 +3,7 @@ package io.tierflow.engine.state.message;
 import static io.tierflow.engine.state.message.MessageLog.PAGE_BITS;
 
 import io.tierflow.engine.schema.ChannelAttributes;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * that has no expiry task. A task therefore visits each page once, and nothing is purged meanwhile.
  */
 public final class HiddenPages {
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final Channel channel;
   private final MessageLog log;
   private final ChannelAttributes.Builder attributes;
 
-  HiddenPages(WorkflowState state, Channel channel) {
+  HiddenPages(SlotRecords state, Channel channel) {
     this.state = state;
     this.channel = channel;
     log = channel.getLog();

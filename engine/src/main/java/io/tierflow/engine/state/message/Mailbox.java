@@ -6,7 +6,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +30,7 @@ public final class Mailbox {
           Mailbox::decodeChannel,
           (_, channel, writer) -> channel.saveChannel(writer));
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final String correlationKey;
   private final ByteString storageKey;
   private final RecordSection stored;
@@ -49,7 +49,7 @@ public final class Mailbox {
   /** The names that this transaction has used. A name's index is its id in {@link #channels}. */
   private final List<String> channelNames = new ArrayList<>(2);
 
-  public Mailbox(WorkflowState state, String correlationKey) {
+  public Mailbox(SlotRecords state, String correlationKey) {
     this.state = state;
     this.correlationKey = correlationKey;
     this.storageKey = createStorageKey(state.getTransaction().getSlot(), correlationKey);

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.schema.PageRun;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class MessageLog {
+  /** Above every message key. */
+  public static final long NO_MESSAGE = Long.MAX_VALUE;
+
   static final int PAGE_BITS = 8;
   private static final long FIRST_POSITION = 1L << PAGE_BITS;
   private static final int MAX_TAIL_BYTES = 800;
@@ -43,7 +46,7 @@ public final class MessageLog {
   /** The point deletes of a shorter run cost less than its two range deletions. */
   private static final int MIN_RANGE_DELETED_PAGE_COUNT = 64;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final Channel channel;
 
   /** The retained messages of the last page. */
@@ -91,7 +94,7 @@ public final class MessageLog {
    */
   public record ExpiryTask(boolean isRun, long id, long purgeTimeMillis) {}
 
-  MessageLog(WorkflowState state, Channel channel, RecordReader reader) {
+  MessageLog(SlotRecords state, Channel channel, RecordReader reader) {
     this.state = state;
     this.runs = new PageRuns(channel.getAttributes());
     this.channel = channel;

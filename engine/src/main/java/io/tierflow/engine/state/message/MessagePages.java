@@ -9,7 +9,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ public final class MessagePages {
   /** A loop over pages ends at this total of the transaction's reads, far below their limit. */
   private static final long MAX_READ_BYTES = 8 << 20;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final Channel channel;
   private final TimeToLiveRestarts restarts;
   private final Map<Long, List<BufferedMessage>> loadedPages = new HashMap<>();
@@ -39,7 +39,7 @@ public final class MessagePages {
   /** The loaded pages that have no record. A page whose messages were removed keeps its record. */
   private final Set<Long> absentPages = new HashSet<>();
 
-  MessagePages(WorkflowState state, Channel channel, TimeToLiveRestarts restarts) {
+  MessagePages(SlotRecords state, Channel channel, TimeToLiveRestarts restarts) {
     this.state = state;
     this.channel = channel;
     this.restarts = restarts;

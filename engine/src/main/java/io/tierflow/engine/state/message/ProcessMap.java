@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +41,7 @@ final class ProcessMap<V> {
     void encodeEntry(V entry, RecordWriter writer, boolean isInPage);
   }
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final Layout<V> layout;
   private final IntFunction<ByteString> createPageKey;
   private final Map<String, V> entries = new LinkedHashMap<>(2);
@@ -55,7 +55,7 @@ final class ProcessMap<V> {
   private int unloadedPages;
 
   ProcessMap(
-      WorkflowState state,
+      SlotRecords state,
       Layout<V> layout,
       IntFunction<ByteString> createPageKey,
       RecordReader reader) {

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.schema.SkippedRange;
 import io.tierflow.engine.schema.SkippedRangePage;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +18,11 @@ import java.util.Map;
 final class RangePages {
   private static final int PAGE_RANGE_COUNT = 64;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final Mailbox mailbox;
   private final Map<Long, List<SkippedRange>> rangesByPageId = new HashMap<>(0);
 
-  RangePages(WorkflowState state, Mailbox mailbox) {
+  RangePages(SlotRecords state, Mailbox mailbox) {
     this.state = state;
     this.mailbox = mailbox;
   }

@@ -3,7 +3,7 @@ package io.tierflow.engine.state.message;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
   private int unmatchedPages;
 
   SubscriberGroups(
-      WorkflowState state,
+      SlotRecords state,
       Channel channel,
       IntFunction<ByteString> createPageKey,
       RecordReader reader) {

@@ -4,7 +4,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.schema.StartGeneration;
-import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.SlotRecords;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
@@ -19,10 +19,10 @@ import java.util.function.ToLongFunction;
 public final class UnansweredMessages {
   private static final int MAX_GENERATION_COUNT = 2;
 
-  private final WorkflowState state;
+  private final SlotRecords state;
   private final ChannelAttributes.Builder attributes;
 
-  UnansweredMessages(WorkflowState state, ChannelAttributes.Builder attributes) {
+  UnansweredMessages(SlotRecords state, ChannelAttributes.Builder attributes) {
     this.state = state;
     this.attributes = attributes;
   }

@@ -1,0 +1,71 @@
+package io.tierflow.engine.execution.message;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.execution.TransactionContext;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.StartSubscription;
+import io.tierflow.engine.schema.ThrownSignal;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+
+/** Sends signals to the slot of their name, and acknowledgements back. See {@link Signals}. */
+public final class SignalSender {
+  private final TransactionContext execution;
+
+  public SignalSender(TransactionContext execution) {
+    this.execution = execution;
+  }
+
+  /**
+   * Broadcasts a signal exactly once, and completes {@code thrower} when it is acknowledged. It
+   * goes through the outbox even within one slot. The acknowledgement has no event time, so the
+   * entry holds the purge bound at the logical time from which the thrower's next waits count.
+   */
+  public void throwSignal(Element thrower, String name, ByteString variables) {
+    long outboxId = execution.getTransaction().generateKey();
+    sendSignal(
+        ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
+        variables,
+        thrower.getInstance().getClock().getMillis());
+  }
+
+  /**
+   * Starts an instance exactly once in a pseudo-random slot. All messages without a correlation key
+   * share one slot, and their instances must not. The start travels as a signal whose name no model
+   * can contain, and which therefore needs no barrier.
+   */
+  public void startInOtherSlot(StartSubscription start, long messageKey, ByteString variables) {
+    long outboxId = execution.getTransaction().generateKey();
+    sendSignal(
+        ThrownSignal.newBuilder()
+            .setOutboxId(outboxId)
+            .setName("\0" + outboxId)
+            .setStart(start)
+            .setStartMessageKey(messageKey),
+        variables,
+        execution.getTimeMillis());
+  }
+
+  void acknowledgeSignal(long outboxId) {
+    execution.sendSlotCommand(
+        Keys.getSlot(outboxId), SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId));
+  }
+
+  private void sendSignal(
+      ThrownSignal.Builder signal, ByteString variables, long purgeBoundMillis) {
+    signal.setVariables(variables).setThrowTimeMillis(execution.getTimeMillis());
+    OutboxRecord entry =
+        OutboxRecord.newBuilder()
+            .setTargetSlot(Slots.getSlotOfCorrelationKey(signal.getName()))
+            .setCommand(SlotCommand.newBuilder().setSignal(signal))
+            .setPurgeBoundMillis(purgeBoundMillis)
+            .build();
+    execution.getState().getBudget().chargeBytes(signal.getVariables().size());
+    execution
+        .getServices()
+        .signalOutbox()
+        .putEntry(execution.getTransaction(), signal.getOutboxId(), entry);
+  }
+}
