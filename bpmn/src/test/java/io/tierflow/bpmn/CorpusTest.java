@@ -36,11 +36,8 @@ class CorpusTest {
         compiledCount++;
       } catch (InvalidModelException e) {
         System.out.println(e.getMessage());
-        assertThat(e.getMessage())
-            .containsPattern(
-                name.contains("BpmnParser")
-                    ? "line \\d+"
-                    : "businessRuleTask '.+': zeebe:calledDecision is not supported");
+        assertThat(name).as(e.getMessage()).contains("BpmnParser");
+        assertThat(e.getMessage()).containsPattern("line \\d+");
       }
     }
     System.out.println("Compiled " + compiledCount + " of " + files.size() + " models");

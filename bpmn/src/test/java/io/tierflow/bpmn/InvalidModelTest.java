@@ -28,11 +28,11 @@ class InvalidModelTest {
     return Stream.of(
         Arguments.of(
             createElement(
-                "businessRuleTask",
+                "serviceTask",
                 "x",
-                "<zeebe:calledDecision decisionId='d' resultVariable='r'/>",
+                JOB + "<zeebe:calledDecision decisionId='d' resultVariable='r'/>",
                 ""),
-            "businessRuleTask 'x': zeebe:calledDecision is not supported"),
+            "serviceTask 'x': zeebe:calledDecision is not supported"),
         Arguments.of(
             createElement(
                 "task",
@@ -66,11 +66,8 @@ class InvalidModelTest {
             "startEvent 'x': errorEventDefinition is not supported"),
         Arguments.of(
             createElement(
-                "callActivity",
-                "x",
-                "<zeebe:calledElement processId='p' bindingType='deployment'/>",
-                ""),
-            "callActivity 'x': bindingType 'deployment' is not supported"));
+                "callActivity", "x", "<zeebe:calledElement processId='p' businessId='a'/>", ""),
+            "callActivity 'x': the attribute businessId of zeebe:calledElement is not supported"));
   }
 
   static Stream<Arguments> createInvalidElements() {
@@ -155,7 +152,8 @@ class InvalidModelTest {
                     createElement(
                         "businessRuleTask",
                         "rule",
-                        "<zeebe:calledDecision decisionId='d' resultVariable='r'/>" + mappings,
+                        "<zeebe:calledDecision decisionId='d' resultVariable='r' cached='true'/>"
+                            + mappings,
                         ""),
                     "<task id='twice' startQuantity='2'/><adHocSubProcess id='free'><task id='d'/></adHocSubProcess>",
                     "<subProcess id='inner'><startEvent id='a'/><endEvent id='b'/><task id='c'/>",
@@ -165,7 +163,7 @@ class InvalidModelTest {
         .map(problem -> problem.replaceAll(" is .*| one .*", ""))
         .containsExactlyInAnyOrder(
             "serviceTask 'noType': Must have exactly",
-            "businessRuleTask 'rule': zeebe:calledDecision",
+            "businessRuleTask 'rule': the attribute cached of zeebe:calledDecision",
             "businessRuleTask 'rule': expression '=1 +'",
             "businessRuleTask 'rule': expression '=2 +'",
             "task 'twice': startQuantity='2'",

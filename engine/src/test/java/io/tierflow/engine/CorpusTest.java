@@ -47,7 +47,7 @@ class CorpusTest {
     try (Stream<Path> files = Files.list(CORPUS)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".bpmn")).sorted().toList()) {
         String xml = Files.readString(file);
-        // The compiler's own tests cover the models that it refuses.
+        // CorpusRunTest covers the malformed model, and the one that needs a decision.
         if (!xml.contains("calledDecision") && !file.toString().contains("BpmnParser")) {
           tests.add(DynamicTest.dynamicTest(file.getFileName().toString(), () -> runModel(xml)));
         }

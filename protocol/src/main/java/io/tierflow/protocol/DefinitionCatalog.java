@@ -2,6 +2,7 @@ package io.tierflow.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.protocol.schema.BindingSelector;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ResourceDefinition;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
@@ -98,34 +99,34 @@ public final class DefinitionCatalog {
     return highest == null ? null : highest.getValue();
   }
 
-  /** Resolves the binding type {@code latest}. */
-  public @Nullable DeployedDefinition findLatestAt(Kind kind, String id, long sequence) {
-    return findNewest(kind, id, sequence, _ -> true);
+  /** Resolves a binding. */
+  public @Nullable DeployedDefinition findSelected(BindingSelector selector, long sequence) {
+    return findNewest(selector, found -> found.existsAt(sequence));
   }
 
-  /** Resolves the binding type {@code versionTag}. */
-  public @Nullable DeployedDefinition findTaggedAt(
-      Kind kind, String id, String versionTag, long sequence) {
-    return findNewest(kind, id, sequence, found -> found.getVersionTag().equals(versionTag));
-  }
-
-  /** Resolves the binding type {@code deployment} for an element of {@code process}. */
-  public @Nullable DeployedDefinition findDeployedWith(
-      Kind kind, String id, DeployedDefinition process, long sequence) {
-    long deploymentSequence = process.getDeployment().getSequence();
-    return findNewest(
-        kind, id, sequence, found -> found.getDeployment().getSequence() == deploymentSequence);
+  /** Resolves a binding as if the definition with {@code excludedKey} were deleted now. */
+  @Nullable DeployedDefinition findSelectedWithout(BindingSelector selector, long excludedKey) {
+    return findNewest(selector, found -> !found.isDeleted() && found.getKey() != excludedKey);
   }
 
   /** Takes time in proportion to the number of higher versions. */
   private @Nullable DeployedDefinition findNewest(
-      Kind kind, String id, long sequence, Predicate<DeployedDefinition> condition) {
-    Versions versions = versionsByName.get(new Name(kind, id));
+      BindingSelector selector, Predicate<DeployedDefinition> exists) {
+    Versions versions = versionsByName.get(new Name(selector.getKind(), selector.getId()));
     DeployedDefinition candidate = versions == null ? null : versions.last();
-    while (candidate != null && !(candidate.existsAt(sequence) && condition.test(candidate))) {
+    while (candidate != null && !(exists.test(candidate) && meetsCondition(candidate, selector))) {
       candidate = candidate.previous;
     }
     return candidate;
+  }
+
+  private static boolean meetsCondition(DeployedDefinition definition, BindingSelector selector) {
+    return switch (selector.getConditionCase()) {
+      case CONDITION_NOT_SET -> true;
+      case VERSION_TAG -> definition.getVersionTag().equals(selector.getVersionTag());
+      case DEPLOYMENT_SEQUENCE ->
+          definition.getDeployment().getSequence() == selector.getDeploymentSequence();
+    };
   }
 
   private void addDefinition(ResourceDefinition definition, Deployment summary, int resourceIndex) {

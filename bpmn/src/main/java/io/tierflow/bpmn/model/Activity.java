@@ -7,6 +7,7 @@ public abstract sealed class Activity extends FlowNode
     permits JobTask,
         ReceiveTask,
         ScriptTask,
+        DecisionTask,
         UserTask,
         PassThroughTask,
         CallActivity,

@@ -25,12 +25,18 @@ final class ActivityCompiler {
 
   /** Compiles a service, send, script or business rule task. */
   Activity compileAutomatedTask(ElementHeader header, XmlElement task) throws ModelException {
+    XmlElement decision = task.findExtension("calledDecision");
+    if (decision != null && task.getType().equals("businessRuleTask")) {
+      return new DecisionTask(
+          header,
+          compileCalledDefinition(task, decision, "decisionId"),
+          readResultVariable(task, decision));
+    }
     XmlElement script = task.findExtension("script");
     if (script == null || !task.getType().equals("scriptTask")) {
       return new JobTask(header, compileJob(task));
     }
-    String resultVariable = script.getAttribute("resultVariable");
-    ExpressionCompiler.checkVariableName(task, "resultVariable", resultVariable);
+    String resultVariable = readResultVariable(task, script);
     return new ScriptTask(
         header,
         expressions.compileFeel(task, "the script", script.getAttribute("expression")),
@@ -54,17 +60,27 @@ final class ActivityCompiler {
   CallActivity compileCallActivity(ElementHeader header, XmlElement activity)
       throws ModelException {
     XmlElement called = activity.getExtension("calledElement");
-    Expression processId = expressions.compileAttribute(activity, called, "processId");
-    if (Binding.readBinding(called).type() != Binding.Type.LATEST) {
-      throw activity.createProblem(
-          "bindingType '%s' is not supported on a call activity; use 'latest'"
-              .formatted(called.getAttribute("bindingType")));
-    }
     return new CallActivity(
         header,
-        processId,
+        compileCalledDefinition(activity, called, "processId"),
         called.getBoolean("propagateAllParentVariables", true),
         called.getBoolean("propagateAllChildVariables", true));
+  }
+
+  private CalledDefinition compileCalledDefinition(
+      XmlElement activity, XmlElement extension, String idAttribute) throws ModelException {
+    Binding binding = Binding.readBinding(extension);
+    return new CalledDefinition(
+        expressions.compileAttribute(activity, extension, idAttribute),
+        binding.type(),
+        expressions.compileText(activity, binding.versionTag()));
+  }
+
+  private static String readResultVariable(XmlElement task, XmlElement extension)
+      throws ModelException {
+    String name = extension.getAttribute("resultVariable");
+    ExpressionCompiler.checkVariableName(task, "resultVariable", name);
+    return name;
   }
 
   JobDefinition compileJob(XmlElement owner) throws ModelException {

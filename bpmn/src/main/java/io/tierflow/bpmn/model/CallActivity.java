@@ -1,27 +1,24 @@
 package io.tierflow.bpmn.model;
 
-import io.tierflow.bpmn.expression.Expression;
-
-/** An activity that runs an instance of the latest version of another process. */
+/** An activity that runs an instance of another process. */
 public final class CallActivity extends Activity {
-  private final Expression calledProcessId;
+  private final CalledDefinition calledProcess;
   private final boolean propagatesAllParentVariables;
   private final boolean propagatesAllChildVariables;
 
   CallActivity(
       ElementHeader header,
-      Expression calledProcessId,
+      CalledDefinition calledProcess,
       boolean propagatesAllParentVariables,
       boolean propagatesAllChildVariables) {
     super(header);
-    this.calledProcessId = calledProcessId;
+    this.calledProcess = calledProcess;
     this.propagatesAllParentVariables = propagatesAllParentVariables;
     this.propagatesAllChildVariables = propagatesAllChildVariables;
   }
 
-  /** Returns an expression that evaluates to a string. */
-  public Expression getCalledProcessId() {
-    return calledProcessId;
+  public CalledDefinition getCalledProcess() {
+    return calledProcess;
   }
 
   /** Returns false if the child starts with only the variables of the input mappings. */

@@ -44,6 +44,9 @@ final class IgnoredExtensions {
       Map.ofEntries(
           entry("assignmentDefinition", Set.of("assignee", "candidateGroups", "candidateUsers")),
           entry(
+              "calledDecision",
+              Set.of("decisionId", "resultVariable", "bindingType", "versionTag")),
+          entry(
               "calledElement",
               Set.of(
                   "processId",
@@ -125,7 +128,11 @@ final class IgnoredExtensions {
       case "process" -> Set.of("ioMapping", "versionTag", "userTaskForm");
       case "message" -> Set.of("subscription");
       case "multiInstanceLoopCharacteristics" -> Set.of("loopCharacteristics");
-      case "serviceTask", "sendTask", "businessRuleTask" -> JOB_EXTENSIONS;
+      case "serviceTask", "sendTask" -> JOB_EXTENSIONS;
+      case "businessRuleTask" ->
+          owner.findExtension("calledDecision") == null
+              ? JOB_EXTENSIONS
+              : Set.of("calledDecision", "ioMapping");
       case "scriptTask" ->
           owner.findExtension("script") == null ? JOB_EXTENSIONS : Set.of("script", "ioMapping");
       case "userTask" -> USER_TASK_EXTENSIONS;

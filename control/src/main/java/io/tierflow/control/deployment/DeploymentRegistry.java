@@ -3,6 +3,7 @@ package io.tierflow.control.deployment;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.Bindings;
 import io.tierflow.protocol.DefinitionCatalog;
 import io.tierflow.protocol.DeployedDefinition;
 import io.tierflow.protocol.Deployments;
@@ -124,6 +125,7 @@ public final class DeploymentRegistry {
     Deployment.Builder builder =
         Deployment.newBuilder()
             .addAllResources(request.getResourcesList())
+            .setBindsResources(request.getBindsResources())
             .setSequence(getEntryCount() + 1L)
             .setDeploymentKey(key);
     for (Resource.Builder resource : builder.getResourcesBuilderList()) {
@@ -158,10 +160,12 @@ public final class DeploymentRegistry {
     if (deleted == null || deleted.isDeleted() || deleted.getKind() == Kind.DECISION) {
       return false;
     }
+    Deployment.Builder entry =
+        Deployment.newBuilder().addAllBindingUpdates(Bindings.unbindDefinition(catalog, deleted));
     appendEntry(
         deleted.getKind() == Kind.PROCESS
-            ? Deployment.newBuilder().setDeletion(createDeletion(deleted))
-            : Deployment.newBuilder().setDeletedResourceKey(key));
+            ? entry.setDeletion(createDeletion(deleted))
+            : entry.setDeletedResourceKey(key));
     return true;
   }
 
@@ -216,7 +220,7 @@ public final class DeploymentRegistry {
 
   /** The call log stores each response, so it has only what clients receive. */
   private static Deployment createResponse(Deployment summary) {
-    Deployment.Builder response = summary.toBuilder();
+    Deployment.Builder response = summary.toBuilder().clearBindsResources();
     response
         .getResourcesBuilderList()
         .forEach(resource -> resource.clearContentDigest().clearStartNames());

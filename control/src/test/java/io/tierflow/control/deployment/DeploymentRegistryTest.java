@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.Bindings;
 import io.tierflow.protocol.DefinitionCatalog;
 import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.schema.BindingSelector;
+import io.tierflow.protocol.schema.BindingUpdate;
 import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
@@ -16,7 +19,10 @@ import io.tierflow.protocol.schema.ResourceDefinition;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class DeploymentRegistryTest {
@@ -136,17 +142,59 @@ class DeploymentRegistryTest {
     restartLeader();
     DefinitionCatalog catalog = new DefinitionCatalog();
     catalog.addEntries(storedSummaries);
+    BindingSelector latest = BindingSelector.newBuilder().setId("called").build();
+    BindingSelector tagged = latest.toBuilder().setVersionTag("v1").build();
+    BindingSelector bound = latest.toBuilder().setDeploymentSequence(2).build();
 
     assertThat(List.of(1, 2, 3, 4))
-        .map(sequence -> catalog.findLatestAt(Kind.PROCESS, "called", sequence).getVersion())
+        .map(sequence -> catalog.findSelected(latest, sequence).getVersion())
         .containsExactly(1, 2, 3, 3);
     assertThat(List.of(1, 2, 3, 4))
-        .map(sequence -> catalog.findTaggedAt(Kind.PROCESS, "called", "v1", sequence).getVersion())
+        .map(sequence -> catalog.findSelected(tagged, sequence).getVersion())
         .containsExactly(1, 2, 2, 1);
-    var caller = catalog.findByKey(callerKey);
-    assertThat(catalog.findDeployedWith(Kind.PROCESS, "called", caller, 3).getVersion())
-        .isEqualTo(2);
-    assertThat(catalog.findDeployedWith(Kind.PROCESS, "called", caller, 4)).isNull();
+    assertThat(catalog.findSelected(bound, 3).getVersion()).isEqualTo(2);
+    assertThat(catalog.findSelected(bound, 4)).isNull();
+  }
+
+  @Test
+  void theBindingUpdatesAgreeWithTheCatalog() throws RefusalException {
+    Random random = new Random(1);
+    DefinitionCatalog catalog = new DefinitionCatalog();
+    Map<BindingSelector, Long> keysBySelector = new HashMap<>();
+    int restoredCount = 0;
+    for (int step = 0; step < 600; step++) {
+      if (!registry.deleteDefinition(1 + random.nextInt(4 * step + 1))) {
+        registry.addDeployment(createRandomDeployment(random));
+      }
+      Deployment entry = registry.takeUnstoredEntries().getFirst();
+      catalog.addEntry(entry);
+      List<BindingUpdate> updates = new ArrayList<>(entry.getBindingUpdatesList());
+      restoredCount += (int) updates.stream().filter(BindingUpdate::hasTarget).count();
+      entry.getResourcesList().forEach(each -> updates.addAll(Bindings.bindResource(entry, each)));
+      updates.forEach(update ->
+          keysBySelector.put(update.getSelector(), update.getTarget().getDefinitionKey()));
+
+      keysBySelector.forEach((selector, key) ->
+          assertThat(catalog.findSelected(selector, entry.getSequence()))
+              .isSameAs(catalog.findByKey(key)));
+    }
+    assertThat(restoredCount).isGreaterThan(100);
+  }
+
+  private static Deployment createRandomDeployment(Random random) {
+    List<String> tags = List.of("", "a", "b");
+    Resource.Builder graph = createGraph("graph", "first", "other" + random.nextInt(20));
+    graph.getDefinitionsBuilder(1).setVersionTag(tags.get(random.nextInt(3)));
+    Resource.Builder processes =
+        createResource("first", "")
+            .addProcesses(ProcessDefinition.newBuilder().setProcessId("p" + random.nextInt(20)))
+            .addProcessVersionTags(tags.get(random.nextInt(3)))
+            .addProcessVersionTags(tags.get(random.nextInt(3)));
+    return Deployment.newBuilder()
+        .setBindsResources(random.nextInt(4) == 0)
+        .addResources(graph)
+        .addResources(processes)
+        .build();
   }
 
   @Test

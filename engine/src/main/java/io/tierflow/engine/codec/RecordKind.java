@@ -53,7 +53,8 @@ public enum RecordKind {
   MESSAGE_START(0x34),
   SIGNAL_START(0x35),
   TIMER_START(0x36),
-  SEALED_DEFINITION(0x37);
+  SEALED_DEFINITION(0x37),
+  BINDING(0x38);
 
   private final int code;
 

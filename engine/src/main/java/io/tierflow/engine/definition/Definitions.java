@@ -1,9 +1,11 @@
 package io.tierflow.engine.definition;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.CompiledDecisions;
 import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.decision.Decision;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
@@ -11,6 +13,8 @@ import io.tierflow.engine.schema.DefinitionRecord;
 import io.tierflow.engine.schema.LatestDefinition;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.StartSubscriptions;
+import io.tierflow.protocol.schema.BindingSelector;
+import io.tierflow.protocol.schema.BindingTarget;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.runtime.KeyRange;
@@ -73,6 +77,33 @@ public final class Definitions {
   public @Nullable Definition findLatest(String processId) {
     LatestDefinition latest = readLatest(processId);
     return latest.hasDefinition() ? getDefinition(latest.getDefinition().getDefinitionKey()) : null;
+  }
+
+  public BindingTable getBindings() {
+    return new BindingTable(transaction);
+  }
+
+  public @Nullable Definition findProcess(BindingSelector selector) {
+    if (selector.getConditionCase() == BindingSelector.ConditionCase.CONDITION_NOT_SET) {
+      return findLatest(selector.getId());
+    }
+    BindingTarget target = getBindings().findTarget(selector);
+    return target == null ? null : findByKey(target.getDefinitionKey());
+  }
+
+  public @Nullable Decision findDecision(BindingSelector selector) {
+    BindingTarget target = getBindings().findTarget(selector);
+    if (target == null) {
+      return null;
+    }
+    ProcessCache processes = cache.processes;
+    CompiledDecisions resource =
+        transaction.getDecoded(
+            createNumberKey(RecordKind.RESOURCE, target.getResourceKey()),
+            CompiledDecisions.class,
+            bytes -> compileDecisions(processes, Records.parseRecord(Resource.parser(), bytes)));
+    resource.markUsed();
+    return resource.getGraph().getDecision(selector.getId());
   }
 
   /** Returns the default instance if the process is not deployed. */
@@ -161,6 +192,15 @@ public final class Definitions {
           resource.getName(),
           resource.getContent().toByteArray(),
           resource.getIndexTables().toByteArray());
+    } catch (InvalidModelException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  private static CompiledDecisions compileDecisions(ProcessCache processes, Resource resource) {
+    try {
+      return processes.getOrCompileDecisions(
+          resource.getName(), resource.getContent().toByteArray());
     } catch (InvalidModelException e) {
       throw new IllegalStateException(e.getMessage(), e);
     }

@@ -6,6 +6,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.api.Installation;
 import io.tierflow.engine.api.InstallationException;
+import io.tierflow.engine.definition.BindingTable;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Release;
@@ -39,18 +40,23 @@ public final class InstallationPlanner {
   /** Blocks. */
   public Installation planInstallation(Deployment summary, long nowMillis)
       throws InstallationException {
-    if (summary.hasDeletion()) {
-      return planDeletion(summary.getDeletion(), nowMillis);
+    if (summary.hasDeletion() || summary.getDeletedResourceKey() != 0) {
+      Installation deletion =
+          summary.hasDeletion()
+              ? planDeletion(summary.getDeletion(), nowMillis)
+              : (_, _) -> Installation.FINISHED;
+      return (position, transaction) -> {
+        new BindingTable(transaction).applyUpdates(summary.getBindingUpdatesList());
+        return deletion.executeStep(position, transaction);
+      };
     }
     if (summary.hasReclamation()) {
       return new ReclamationInstallation(summary.getReclamation());
     }
     Deployment deployment = readDeployment(summary.getSequence());
-    ResourceInstallation installation = new ResourceInstallation(onPublished);
+    ResourceInstallation installation = new ResourceInstallation(deployment, onPublished);
     for (Resource resource : deployment.getResourcesList()) {
-      if (resource.getProcessesCount() > 0) {
-        installation.addResource(resource, evaluateStartEvents(resource, nowMillis));
-      }
+      installation.addResource(resource, evaluateStartEvents(resource, nowMillis));
     }
     return installation;
   }
@@ -81,7 +87,7 @@ public final class InstallationPlanner {
   /** An installation is permanent, and another leader may compile what this one cannot. */
   private List<StartEvents> evaluateStartEvents(Resource resource, long nowMillis)
       throws InstallationException {
-    if (Deployments.isContentRemoved(resource)) {
+    if (resource.getProcessesCount() == 0 || Deployments.isContentRemoved(resource)) {
       return Collections.nCopies(resource.getProcessesCount(), StartEvents.NONE);
     }
     try {

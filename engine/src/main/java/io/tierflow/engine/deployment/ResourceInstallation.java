@@ -7,12 +7,17 @@ import io.tierflow.engine.api.Installation;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.definition.BindingTable;
 import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.DefinitionRecord;
+import io.tierflow.protocol.Bindings;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.BindingUpdate;
+import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,18 +38,27 @@ final class ResourceInstallation implements Installation {
   private final List<KeyValue> resources = new ArrayList<>();
   private final List<Publication> publications = new ArrayList<>();
   private final Set<Long> skippedResourceKeys = new HashSet<>();
+  private final List<BindingUpdate> bindingUpdates = new ArrayList<>();
+  private final Deployment deployment;
   private final Consumer<List<String>> onPublished;
 
   /** {@code onPublished} receives the result of {@link LatestVersions#applyChanges}. */
-  ResourceInstallation(Consumer<List<String>> onPublished) {
+  ResourceInstallation(Deployment deployment, Consumer<List<String>> onPublished) {
+    this.deployment = deployment;
     this.onPublished = onPublished;
   }
 
   /** {@code events} has one element for each process of {@code resource}. */
   void addResource(Resource resource, List<StartEvents> events) {
-    long resourceKey = resource.getProcesses(0).getDefinitionKey();
+    long resourceKey = Deployments.getResourceKey(resource);
     if (Deployments.isContentRemoved(resource)) {
       skippedResourceKeys.add(resourceKey);
+    } else {
+      bindingUpdates.addAll(Bindings.bindResource(deployment, resource));
+    }
+    if (resource.getDefinitionsCount() > 0 && resource.getDefinitions(0).getKind() == Kind.FORM) {
+      // Gateways serve forms, so a user task needs only the key.
+      return;
     }
     resources.add(
         new KeyValue(
@@ -87,6 +101,7 @@ final class ResourceInstallation implements Installation {
           DefinitionRecord.newBuilder()
               .setDefinition(definition)
               .setResourceKey(publication.resourceKey())
+              .setDeploymentSequence(deployment.getBindsResources() ? deployment.getSequence() : 0)
               .build();
       ByteString key =
           Definitions.createNumberKey(RecordKind.DEFINITION, definition.getDefinitionKey());
@@ -95,6 +110,7 @@ final class ResourceInstallation implements Installation {
           Definitions.createVersionKey(definition.getProcessId(), definition.getVersion()),
           definition.toByteString());
     }
+    new BindingTable(transaction).applyUpdates(bindingUpdates);
     transaction.runAfterSuccess(() -> onPublished.accept(timerProcessIds));
     return end == publications.size() ? FINISHED : resources.size() + end;
   }

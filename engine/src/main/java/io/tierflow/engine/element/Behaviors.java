@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.ConditionalGateway;
+import io.tierflow.bpmn.model.DecisionTask;
 import io.tierflow.bpmn.model.EventBasedGateway;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowContainer;
@@ -36,6 +37,7 @@ public final class Behaviors {
       case JobTask task -> new JobBehavior(task.getJob());
       case UserTask task -> new UserTaskBehavior(task);
       case ScriptTask task -> new ScriptTaskBehavior(task);
+      case DecisionTask task -> new DecisionTaskBehavior(task);
       case CallActivity activity -> new CallActivityBehavior(activity);
       case MultiInstanceBody body -> new MultiInstanceBehavior(body);
       case ConditionalGateway gateway -> new ConditionalGatewayBehavior(gateway);

@@ -11,7 +11,10 @@ import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.VariableSelection;
+import io.tierflow.protocol.Bindings;
 import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.schema.BindingSelector;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.List;
 import java.util.Map;
 
@@ -22,11 +25,14 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
 
   @Override
   public void start(FlowContext execution, Element element) throws StepFailure {
-    String processId =
-        execution.getEvents().evaluateName(element, "process id", activity.getCalledProcessId());
-    Definition called = execution.getState().getDefinitions().findLatest(processId);
+    BindingSelector selector =
+        CalledDefinitions.evaluateSelector(
+            execution, element, Kind.PROCESS, activity.getCalledProcess());
+    String processId = selector.getId();
+    Definition called = execution.getState().getDefinitions().findProcess(selector);
     if (called == null) {
-      throw createFailure(processId, "to be deployed, but it is not");
+      throw createFailure(
+          processId, "to be deployed" + Bindings.describeCondition(selector) + ", but it is not");
     }
     if (called.process().getNoneStartEvent() == null) {
       throw createFailure(processId, "to have a none start event, but it has none");

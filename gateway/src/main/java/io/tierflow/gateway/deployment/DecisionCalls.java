@@ -21,6 +21,7 @@ import io.tierflow.gateway.deployment.ResourceReads.ReadFailure;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.protocol.DeployedDefinition;
 import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.schema.BindingSelector;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.HashMap;
@@ -163,7 +164,9 @@ public final class DecisionCalls {
       DeployedDefinition definition =
           decisionId.isEmpty()
               ? reads.catalog.findByKey(decisionKey)
-              : reads.catalog.findLatestAt(Kind.DECISION, decisionId, sequence);
+              : reads.catalog.findSelected(
+                  BindingSelector.newBuilder().setKind(Kind.DECISION).setId(decisionId).build(),
+                  sequence);
       if (definition == null
           || definition.getKind() != Kind.DECISION
           || !definition.existsAt(sequence)) {

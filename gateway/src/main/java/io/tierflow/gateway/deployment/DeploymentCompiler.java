@@ -17,7 +17,12 @@ import io.tierflow.bpmn.decision.DecisionGraph;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.bpmn.model.Binding;
+import io.tierflow.bpmn.model.BpmnElement;
+import io.tierflow.bpmn.model.CallActivity;
+import io.tierflow.bpmn.model.CalledDefinition;
+import io.tierflow.bpmn.model.DecisionTask;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.FormLink;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.model.StartTrigger;
 import io.tierflow.gateway.deployment.DeploymentReport.ResourceReport;
@@ -31,9 +36,11 @@ import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one deployment, and finds every reason to refuse it that does not depend on a cluster,
@@ -47,15 +54,15 @@ public final class DeploymentCompiler {
 
   private record DefinitionName(Kind kind, String id) {}
 
-  /** A form with the binding type {@code deployment}. */
-  private record BoundForm(String formId, ResourceReport report) {}
+  /** A reference with the binding type {@code deployment}. {@code id} is null for FEEL. */
+  private record BoundReference(Kind kind, @Nullable String id, int resourceIndex) {}
 
   private final ProcessCache processCache;
   private final int featureLevel;
   private final Deployment.Builder deployment = Deployment.newBuilder();
   private final List<ResourceReport> reports = new ArrayList<>();
   private final Map<DefinitionName, String> resourceNamesByDefinition = new HashMap<>();
-  private final List<BoundForm> boundForms = new ArrayList<>();
+  private final Set<BoundReference> boundReferences = new LinkedHashSet<>();
   private final Set<String> exceededUnits = new HashSet<>();
   private long compiledBytes;
   private int processCount;
@@ -83,21 +90,33 @@ public final class DeploymentCompiler {
 
   /** The result is incomplete if the report has a problem. */
   Deployment getDeployment() {
-    return deployment.setBindsResources(!boundForms.isEmpty()).build();
+    return deployment.setBindsResources(!boundReferences.isEmpty()).build();
   }
 
   /** Call once, after the last resource. */
   DeploymentReport finishReport() {
-    for (BoundForm form : boundForms) {
-      if (!resourceNamesByDefinition.containsKey(new DefinitionName(Kind.FORM, form.formId()))) {
-        form.report()
-            .warnings()
-            .add(
-                "form '%s' has the binding type 'deployment' and is not part of this one, so it cannot be fetched"
-                    .formatted(UnicodeText.truncateText(form.formId(), MAX_QUOTED_ID_LENGTH)));
-      }
-    }
+    boundReferences.forEach(this::checkReference);
     return new DeploymentReport(reports);
+  }
+
+  /** Release 0.3.0 accepted user tasks without their forms, so a missing form is no problem. */
+  private void checkReference(BoundReference reference) {
+    String id = reference.id();
+    if (id == null
+        || resourceNamesByDefinition.containsKey(new DefinitionName(reference.kind(), id))) {
+      return;
+    }
+    String text =
+        "%s '%s' has the binding type 'deployment' and is not part of this one"
+            .formatted(
+                Deployments.describeKind(reference.kind()),
+                UnicodeText.truncateText(id, MAX_QUOTED_ID_LENGTH));
+    ResourceReport report = reports.get(reference.resourceIndex());
+    if (reference.kind() == Kind.FORM) {
+      report.warnings().add(text + ", so it cannot be fetched");
+    } else {
+      report.problems().add(text);
+    }
   }
 
   void addResource(GatewayOuterClass.Resource source) {
@@ -169,13 +188,33 @@ public final class DeploymentCompiler {
     for (ExecutableProcess process : processes) {
       addStartNames(resource, process);
       resource.addProcessesBuilder().setProcessId(process.getId());
-      process.getFormsByElementId().values().stream()
-          .filter(form -> form.binding().type() == Binding.Type.DEPLOYMENT)
-          .distinct()
-          .forEach(form -> boundForms.add(new BoundForm(form.formId(), reports.getLast())));
+      addBoundReferences(process);
     }
     if (processes.stream().anyMatch(process -> !process.getVersionTag().isEmpty())) {
       processes.forEach(process -> resource.addProcessVersionTags(process.getVersionTag()));
+    }
+  }
+
+  private void addBoundReferences(ExecutableProcess process) {
+    for (FormLink form : process.getFormsByElementId().values()) {
+      addReference(Kind.FORM, form.formId(), form.binding().type());
+    }
+    for (BpmnElement element : process.getElements()) {
+      if (element instanceof CallActivity activity) {
+        addReference(Kind.PROCESS, activity.getCalledProcess());
+      } else if (element instanceof DecisionTask task) {
+        addReference(Kind.DECISION, task.getCalledDecision());
+      }
+    }
+  }
+
+  private void addReference(Kind kind, CalledDefinition called) {
+    addReference(kind, called.id().getConstantString(), called.bindingType());
+  }
+
+  private void addReference(Kind kind, @Nullable String id, Binding.Type bindingType) {
+    if (bindingType == Binding.Type.DEPLOYMENT) {
+      boundReferences.add(new BoundReference(kind, id, reports.size() - 1));
     }
   }
 

@@ -14,8 +14,9 @@ import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.deployment.ResourceReads.Read;
 import io.tierflow.gateway.deployment.ResourceReads.ReadFailure;
-import io.tierflow.protocol.DefinitionCatalog;
+import io.tierflow.protocol.Bindings;
 import io.tierflow.protocol.DeployedDefinition;
+import io.tierflow.protocol.schema.BindingSelector;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.protocol.schema.UserTaskView;
@@ -107,9 +108,13 @@ public final class FormQueries {
       read.sendReply(0, () -> callback.accept(Optional.empty()));
       return;
     }
-    DeployedDefinition definition = resolveLink(link, process, bindingSequence);
+    BindingSelector selector = createSelector(link, process);
+    DeployedDefinition definition = reads.catalog.findSelected(selector, bindingSequence);
     if (definition == null) {
-      throw new ReadFailure(Outcome.NOT_FOUND, describeAbsence(link));
+      throw new ReadFailure(
+          Outcome.NOT_FOUND,
+          "No form '%s' was found%s. For a user task, only a form that was deployed before its creation counts"
+              .formatted(link.formId(), Bindings.describeCondition(selector)));
     }
     if (!definition.existsAt(read.sequence)) {
       throw new ReadFailure(
@@ -123,25 +128,14 @@ public final class FormQueries {
     read.sendReply(resource.getContent().size(), () -> callback.accept(Optional.of(form)));
   }
 
-  private @Nullable DeployedDefinition resolveLink(
-      FormLink link, DeployedDefinition process, long sequence) {
-    DefinitionCatalog catalog = reads.catalog;
+  private static BindingSelector createSelector(FormLink link, DeployedDefinition process) {
+    BindingSelector.Builder selector =
+        BindingSelector.newBuilder().setKind(Kind.FORM).setId(link.formId());
     return switch (link.binding().type()) {
-      case LATEST -> catalog.findLatestAt(Kind.FORM, link.formId(), sequence);
-      case DEPLOYMENT -> catalog.findDeployedWith(Kind.FORM, link.formId(), process, sequence);
-      case VERSION_TAG ->
-          catalog.findTaggedAt(Kind.FORM, link.formId(), link.binding().versionTag(), sequence);
+      case LATEST -> selector.build();
+      case VERSION_TAG -> selector.setVersionTag(link.binding().versionTag()).build();
+      case DEPLOYMENT ->
+          selector.setDeploymentSequence(process.getDeployment().getSequence()).build();
     };
-  }
-
-  private static String describeAbsence(FormLink link) {
-    String condition =
-        switch (link.binding().type()) {
-          case LATEST -> "";
-          case DEPLOYMENT -> " in the deployment of the process";
-          case VERSION_TAG -> " with the version tag '" + link.binding().versionTag() + "'";
-        };
-    return "No form '%s' was found%s. For a user task, only a form that was deployed before its creation counts"
-        .formatted(link.formId(), condition);
   }
 }

@@ -24,19 +24,12 @@ import org.junit.jupiter.api.io.TempDir;
 class CamundaCorpusTest {
   private static final Path CORPUS = ClusterTest.HOME.resolveSibling("shared/camunda-corpus");
 
-  private static final String DECISION_TASK = "zeebe:calledDecision is not supported";
   private static final String AGENT = "zeebe:(adHoc|executionListeners) is not supported";
   private static final String NO_JOB_TYPE = "Must have exactly one 'zeebe:taskDefinition'";
 
-  /** The agents also call a decision, and use features of Camunda 8.10. */
+  /** The agents also use features of Camunda 8.10. */
   private static final Map<String, String> UNSUPPORTED_FEATURES =
       Map.ofEntries(
-          entry("bike-leasing.bpmn", DECISION_TASK),
-          entry("complex_subprocess.bpmn", DECISION_TASK),
-          entry("credit-orchestration.bpmn", DECISION_TASK),
-          entry("dmn-complex-tree-demo.bpmn", DECISION_TASK),
-          entry("dmncredit.bpmn", DECISION_TASK),
-          entry("order-fulfillment.bpmn", DECISION_TASK),
           entry("chatbot-8.9-bedrock.bpmn", AGENT),
           entry("chatbot-8.9-openai.bpmn", AGENT),
           entry("chatbot-8.10-bedrock.bpmn", AGENT),
@@ -78,9 +71,6 @@ class CamundaCorpusTest {
           String cause = UNSUPPORTED_FEATURES.getOrDefault(name, DEFECTS.get(name));
           assertThat(cause).as(refusal.getMessage()).isNotNull();
           assertThat(refusal.getMessage()).containsPattern(cause);
-          if (cause.equals(DECISION_TASK)) {
-            assertThat(refusal.getMessage()).as("its only cause").doesNotContain("; ");
-          }
         }
       }
     }

@@ -1,7 +1,7 @@
 package io.tierflow.integration.client;
 
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tierflow.integration.support.TestResources.createDecisions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -43,7 +43,7 @@ class CorpusRunTest extends BothProtocolsTest {
 
   /** What the models' conditions, collections and job types read. */
   private static final String VARIABLES =
-      "{'benchmark_starter_id':'1','list':[],'var2':true,'hasEmptySpots':true,"
+      "{'weight':20,'benchmark_starter_id':'1','list':[],'var2':true,'hasEmptySpots':true,"
           + "'conditionVariable':true,'success':true,'x':6}";
 
   private record Run(String fileName, BpmnModelInstance model, long instanceKey) {}
@@ -51,6 +51,10 @@ class CorpusRunTest extends BothProtocolsTest {
   @Test
   void runsOrRefusesEveryModel() throws IOException {
     assumeTrue(Files.isDirectory(CORPUS));
+    client
+        .newDeployResourceCommand()
+        .addResourceStringUtf8(createDecisions("benchmark-decision", 0), "benchmark.dmn")
+        .execute();
     List<Run> runs = new ArrayList<>();
     List<String> refusals = new ArrayList<>();
     try (Stream<Path> paths = Files.list(CORPUS)) {
@@ -59,8 +63,6 @@ class CorpusRunTest extends BothProtocolsTest {
         byte[] content = Files.readAllBytes(file);
         if (fileName.contains("BpmnParser")) {
           refusals.add(assertRefused(content, "line \\d+"));
-        } else if (new String(content, UTF_8).contains("calledDecision")) {
-          refusals.add(assertRefused(content, "businessRuleTask '.+': zeebe:calledDecision"));
         } else {
           runs.add(startRun(fileName, content));
         }

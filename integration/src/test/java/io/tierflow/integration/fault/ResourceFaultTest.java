@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
 import io.camunda.client.api.response.DeploymentEvent;
+import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.tierflow.cli.LocalNode;
 import io.tierflow.integration.support.TestCluster;
 import io.tierflow.loadtest.chaos.ClusterStatus;
@@ -38,6 +39,7 @@ class ResourceFaultTest {
       cluster = started;
       deployVersion(0);
       createTask();
+      deployRuleProcess();
 
       int controlLeader = cluster.faults.readStatus().controlLeader();
       cluster.faults.killNodes(List.of(controlLeader));
@@ -93,6 +95,22 @@ class ResourceFaultTest {
     }
   }
 
+  private void deployRuleProcess() {
+    try (CamundaClient client = openClient(0)) {
+      client
+          .newDeployResourceCommand()
+          .addProcessModel(
+              Bpmn.createExecutableProcess("rule")
+                  .startEvent()
+                  .businessRuleTask()
+                  .zeebeCalledDecisionId("price")
+                  .zeebeResultVariable("price")
+                  .done(),
+              "rule.bpmn")
+          .execute();
+    }
+  }
+
   private void createTask() {
     try (CamundaClient client = openClient(0)) {
       client.newCreateInstanceCommand().bpmnProcessId("order").latestVersion().execute();
@@ -116,6 +134,19 @@ class ResourceFaultTest {
                     .execute())
             .returns(version, response -> response.getDecisionVersion())
             .returns(Integer.toString(20 + version), response -> response.getDecisionOutput());
+        // Consecutive creations go to different partitions.
+        for (int index = 0; index < 8; index++) {
+          assertThat(
+                  client
+                      .newCreateInstanceCommand()
+                      .bpmnProcessId("rule")
+                      .latestVersion()
+                      .variable("weight", 20)
+                      .withResult()
+                      .execute()
+                      .getVariable("price"))
+              .isEqualTo(20 + version);
+        }
         assertThat(client.newProcessDefinitionGetFormRequest(processKey).execute().getSchema())
             .isEqualTo(createForm("form", "tag-" + version));
         assertThat(client.newUserTaskGetFormRequest(taskKey).execute().getSchema())

@@ -95,6 +95,26 @@ class ResourceCommandsTest extends ClusterTest {
     assertThat(report.path("deployable").asBoolean()).isTrue();
   }
 
+  @Test
+  void refusesABoundCallWithoutItsTarget() throws IOException {
+    String calls =
+        """
+        <callActivity id='call'><extensionElements>
+          <zeebe:calledElement processId='child' bindingType='deployment'/>
+        </extensionElements></callActivity>
+        <businessRuleTask id='rule'><extensionElements>
+          <zeebe:calledDecision decisionId='price' resultVariable='r' bindingType='deployment'/>
+        </extensionElements></businessRuleTask>
+        """;
+    writeFile("a.bpmn", createModel("").replace("</process>", calls + "</process>"));
+    assertThat(runCommand("deploy", directory.toString()).errorOutput())
+        .contains("process 'child' has the binding", "decision 'price' has the binding");
+
+    writeFile("b.bpmn", createFormProcess("child", "formId='a'"));
+    writeFile("c.dmn", createDecisions("price", 0));
+    assertThat(runCommand("deploy", "--dry-run", directory.toString()).exitCode()).isZero();
+  }
+
   private String createModel(String binding) {
     return createFormProcess(processId, "formId='" + processId + "' " + binding);
   }
