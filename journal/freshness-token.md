@@ -100,7 +100,7 @@ Each history has a twin in which the disk is intact, and in which the running no
 | The only member moves, is confirmed, grows and returns to its old disk and token, while the others are silent | It is killed |
 
 The last two need a confirmation, a volume snapshot of exactly the moment of the move, and a first machine that has not rebooted since. The second is new with the token: without one, B waited for A in both twins.
-Its confirmation is truthful, but leaves a record that no node can revoke. The commands therefore tell the operator to delete the token on the first machine.
+Its confirmation is truthful, but leaves a record that no node can revoke. The commands first only told the operator to delete the token on the first machine. [Now they refuse a moved disk](bugs/confirmed-move-returns-to-old-token.md) without that statement.
 
 ## Tests
 

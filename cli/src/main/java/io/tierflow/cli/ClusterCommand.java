@@ -37,6 +37,13 @@ final class ClusterCommand {
     boolean confirmsDisks;
 
     @Option(
+        names = "--moved-disks",
+        description =
+            "As --disks, and each machine that one of them has left has no freshness token for it: the token was deleted, or the machine has rebooted or is gone."
+                + " Otherwise an old copy that starts there is trusted, which loses acknowledged data.")
+    boolean confirmsMovedDisks;
+
+    @Option(
         names = "--time",
         description =
             "The nodes' system clocks are right. If they are ahead, timers fire and messages expire early.")
@@ -66,8 +73,8 @@ final class ClusterCommand {
       if (statements.confirmsTime) {
         reportTimes(client, confirmTime(client), command.commandLine().getOut());
       }
-      if (statements.confirmsDisks) {
-        confirmDisks(client, command.commandLine().getOut());
+      if (statements.confirmsDisks || statements.confirmsMovedDisks) {
+        confirmDisks(client, statements.confirmsMovedDisks, command.commandLine().getOut());
       }
       if (statements.confirmsTime) {
         awaitVerifiedTime(client);
@@ -87,12 +94,12 @@ final class ClusterCommand {
                 "Node %d has not answered, so its clock is not confirmed".formatted(nodeId)));
   }
 
-  private static void confirmDisks(AdminClient client, PrintWriter output) {
-    List<Integer> nodeIds = DiskConfirmation.confirmWaitingDisks(client);
+  private static void confirmDisks(AdminClient client, boolean permitsMovedDisks, PrintWriter output) {
+    List<Integer> nodeIds = DiskConfirmation.confirmWaitingDisks(client, permitsMovedDisks);
     output.println(
         nodeIds.isEmpty()
             ? "No replica awaits admission, so no disk was confirmed"
-            : "The waiting replicas of nodes %s trust their disks. If one was restored from a copy, acknowledged data can be lost. If one of these nodes has moved, delete its freshness token on the earlier machine"
+            : "The waiting replicas of nodes %s trust their disks. If one was restored from a copy, acknowledged data can be lost"
                 .formatted(nodeIds));
   }
 

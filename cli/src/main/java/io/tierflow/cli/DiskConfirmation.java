@@ -12,8 +12,7 @@ import java.util.Map;
 /** Tells nodes that their disks are no old copies. Each refuses if it has evidence against that. */
 final class DiskConfirmation {
   static final String RISK =
-      "If a disk was restored from a copy, this loses acknowledged data. Starting the nodes that are down has no such risk."
-          + " If a node has moved, first delete its freshness token on the earlier machine, where a restored snapshot could otherwise be trusted.";
+      "If a disk was restored from a copy, this loses acknowledged data. Starting the nodes that are down has no such risk.";
 
   private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -25,7 +24,7 @@ final class DiskConfirmation {
   }
 
   /** Returns the nodes that it has asked. One node's refusal does not keep the others waiting. */
-  static List<Integer> confirmWaitingDisks(AdminClient client) {
+  static List<Integer> confirmWaitingDisks(AdminClient client, boolean permitsMovedDisks) {
     Map<Integer, String> addressByNodeId = client.findRunningNodes();
     client.getClusterView().getNodesList().stream()
         .filter(DiskConfirmation::isAdmitted)
@@ -36,7 +35,7 @@ final class DiskConfirmation {
         confirmDisk(
             client,
             address,
-            ConfirmDiskRequest.newBuilder().setNodeId(nodeId).setIsOnlyForWaitingReplicas(true));
+            ConfirmDiskRequest.newBuilder().setNodeId(nodeId).setIsOnlyForWaitingReplicas(true).setPermitsMovedDisk(permitsMovedDisks));
       } catch (CommandException failure) {
         failures.add("Node %d is not confirmed: %s".formatted(nodeId, failure.getMessage()));
       }

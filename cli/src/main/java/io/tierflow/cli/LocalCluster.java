@@ -224,7 +224,7 @@ public final class LocalCluster {
       boolean isOnlyNode = getNodes().size() == 1 && view.getMetadata().getMembersCount() == 1;
       if (isOnlyNode && DiskConfirmation.hasWaitingReplica(view)) {
         // A node that was added later would have a directory here.
-        DiskConfirmation.confirmWaitingDisks(client);
+        DiskConfirmation.confirmWaitingDisks(client, true);
         return "the disk is not confirmed";
       }
       if (ClusterCommand.hasUnverifiedTime(view)) {

@@ -95,7 +95,7 @@ public final class ControlPlane {
    */
   public void start(Runnable onReplicasAllowed) {
     settings.initialMembers().forEach(channel::setPeerAddress);
-    copy.loadFiles(() -> {
+    copy.loadFiles(token.getLocationId(), () -> {
       bootstrap.checkReplicationFactor();
       if (!copy.isInitialized()) {
         token.markMetadataCurrent();
@@ -169,6 +169,11 @@ public final class ControlPlane {
    */
   public boolean isDiskOutdated() {
     return token.isDiskOutdated() || heartbeats.isDiskOutdated();
+  }
+
+  /** Whether the disk has had a token at another location, and has not caught up since. */
+  public boolean hasDiskMoved() {
+    return copy.hasDiskMoved();
   }
 
   /** Whether this node cannot store the metadata, so that the control leader counts it as down. */

@@ -67,7 +67,7 @@ final class HeartbeatSender {
 
   /** The disk has caught up with the recorded process, so it lists that one before the report. */
   void reportProcess() {
-    copy.storeProcess(
+    copy.storeCatchUp(
         getRecordedMember().getProcessId(),
         () -> {
           template.getMemberBuilder().setProcessId(copy.getProcessId());

@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.Metadata;
@@ -38,8 +40,8 @@ final class MetadataCopy {
 
   private final long processId;
 
-  /** The processes that have run on this disk, or null if that is unknown. */
-  private @Nullable List<Long> processIds;
+  /** Null until the copy is loaded. */
+  private @Nullable DiskHistory history;
 
   MetadataCopy(
       ControlChannel channel,
@@ -57,14 +59,14 @@ final class MetadataCopy {
     diskExecutor = channel.context.bindExecutor(channel.context.backgroundPool());
   }
 
-  private record Loaded(MetadataFiles.Contents contents, @Nullable List<Long> processIds) {}
+  private record Loaded(MetadataFiles.Contents contents, DiskHistory history) {}
 
-  void loadFiles(Runnable onLoaded) {
+  void loadFiles(long tokenLocationId, Runnable onLoaded) {
     diskExecutor.submit(
-        () -> new Loaded(files.loadContents(), files.appendProcessId(processId)),
+        () -> new Loaded(files.loadContents(), DiskHistory.recordStart(files, processId, tokenLocationId)),
         result -> {
           MetadataFiles.Contents contents = result.contents();
-          processIds = result.processIds();
+          history = result.history();
           loaded = true;
           initialized |= contents.initialized();
           deployments.addLoadedSummaries(contents.deployments());
@@ -87,18 +89,23 @@ final class MetadataCopy {
   }
 
   boolean lacksProcess(long id) {
-    return id != 0 && processIds != null && !processIds.contains(id);
+    return history != null && history.lacksProcess(id);
   }
 
-  /**
-   * Runs {@code onDurable} once {@link #lacksProcess} is false for {@code id} after any restart.
-   */
-  void storeProcess(long id, Runnable onDurable) {
-    if (!lacksProcess(id)) {
+  /** See {@link DiskHistory#hasMoved}. Also true while that is unknown. */
+  boolean hasDiskMoved() {
+    return history == null || history.hasMoved();
+  }
+
+  /** See {@link DiskHistory#withCatchUp}. Requires that the copy is loaded. */
+  void storeCatchUp(long recordedProcessId, Runnable onDurable) {
+    DiskHistory updated = requireNonNull(history).withCatchUp(recordedProcessId);
+    if (updated.equals(history)) {
       onDurable.run();
       return;
     }
-    diskExecutor.run(() -> files.appendProcessId(id), onDurable);
+    history = updated;
+    diskExecutor.run(() -> files.saveHistory(updated.stored()), onDurable);
   }
 
   long getLoadedIndex() {

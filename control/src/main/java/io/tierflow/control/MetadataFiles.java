@@ -47,7 +47,6 @@ final class MetadataFiles {
   private static final String TEMPORARY_DEPLOYMENT_FILE = "deployment.tmp";
   private static final String PROCESS_FILE = "processes";
   private static final String TEMPORARY_PROCESS_FILE = "processes.tmp";
-  private static final int MAX_PROCESS_COUNT = 1_000;
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -112,22 +111,17 @@ final class MetadataFiles {
     }
   }
 
-  /** Returns the processes that have run on this disk, or null if their file was damaged. */
-  @Nullable List<Long> appendProcessId(long processId) {
-    ProcessHistory stored =
-        files.listFiles().contains(PROCESS_FILE)
-            ? readFile(PROCESS_FILE, ProcessHistory.parser())
-            : ProcessHistory.getDefaultInstance();
-    List<Long> ids = new ArrayList<>(stored == null ? List.of() : stored.getProcessIdsList());
-    ids.add(processId);
-    writeFile(
-        TEMPORARY_PROCESS_FILE,
-        ProcessHistory.newBuilder()
-            .addAllProcessIds(ids.subList(Math.max(0, ids.size() - MAX_PROCESS_COUNT), ids.size()))
-            .build());
+  /** Returns null if the file is damaged. */
+  @Nullable ProcessHistory loadHistory() {
+    return files.listFiles().contains(PROCESS_FILE)
+        ? readFile(PROCESS_FILE, ProcessHistory.parser())
+        : ProcessHistory.getDefaultInstance();
+  }
+
+  void saveHistory(ProcessHistory history) {
+    writeFile(TEMPORARY_PROCESS_FILE, history);
     files.renameFile(TEMPORARY_PROCESS_FILE, PROCESS_FILE);
     files.syncDirectory();
-    return stored == null ? null : ids;
   }
 
   /** Does not block. */

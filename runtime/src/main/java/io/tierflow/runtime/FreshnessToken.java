@@ -15,6 +15,9 @@ import java.util.random.RandomGenerator;
 public final class FreshnessToken {
   public static final int SIZE_BYTES = Field.values().length * Long.BYTES;
 
+  /** The location of a token that ends with its process. */
+  public static final long NO_LOCATION = 0;
+
   private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
 
   /** What a disk stores about the last process that has opened it. Both are 0 on a new disk. */
@@ -37,13 +40,15 @@ public final class FreshnessToken {
   }
 
   private final MemorySegment memory;
+  private final long locationId;
   private final RandomGenerator random;
   private boolean isDiskDistrusted;
   private boolean isValid;
 
-  /** {@code memory} is zero, or as the previous process left it. */
-  public FreshnessToken(MemorySegment memory, RandomGenerator random) {
+  /** {@code memory} is zero, or as the previous process at {@code locationId} left it. */
+  public FreshnessToken(MemorySegment memory, long locationId, RandomGenerator random) {
     this.memory = memory;
+    this.locationId = locationId;
     this.random = random;
   }
 
@@ -54,7 +59,15 @@ public final class FreshnessToken {
 
   /** Returns a token that ends with this process. */
   public static FreshnessToken createVolatile() {
-    return new FreshnessToken(allocateMemory(), new SecureRandom());
+    return new FreshnessToken(allocateMemory(), NO_LOCATION, new SecureRandom());
+  }
+
+  /**
+   * Identifies the machine and the file of the token, also across reboots. A process replaces the
+   * token of its own location, and cannot tell whether that of another one still exists.
+   */
+  public long getLocationId() {
+    return locationId;
   }
 
   /** The files are a copy, which a process on another machine may have outlived. */

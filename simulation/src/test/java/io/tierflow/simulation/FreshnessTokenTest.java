@@ -170,6 +170,46 @@ class FreshnessTokenTest {
     verifyWriteSurvives(() -> returnNode(nodeB, snapshot));
   }
 
+  /** C misses the move, and would vouch for the old token after B had committed with A. */
+  @Test
+  void confirmationOfAMovedDiskDoesNotLetItsOldTokenLoseAWrite() {
+    startCluster(3);
+    scenario.isolateMachine(nodeC);
+    MachineDisk snapshot = moveNode(nodeB);
+    restartProcess(nodeB);
+    String refusal = scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage();
+
+    verifyOutcomeOfWrite(() -> returnNode(nodeB, snapshot));
+
+    assertThat(refusal).contains("has moved", "--moved-disks");
+  }
+
+  @Test
+  void movedDiskIsConfirmedOnceItsOldTokenIsDeleted() {
+    startCluster(3);
+    scenario.isolateMachine(nodeC);
+    MachineDisk snapshot = moveNode(nodeB);
+    snapshot.discardToken();
+    scenario.waitForResult(
+        nodeB
+            .getNode()
+            .confirmDisk(ConfirmDiskRequest.newBuilder().setPermitsMovedDisk(true).build()));
+
+    verifyWriteSurvives(() -> returnNode(nodeB, snapshot));
+  }
+
+  @Test
+  void diskThatHasCaughtUpSinceItsMoveIsConfirmedAfterAReboot() {
+    startCluster(3);
+    moveNode(nodeB);
+    Stream.of(nodeB, nodeC).forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    nodeB.start();
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage()).isEmpty();
+    scenario.writeRegister(nodeA, registerKey, 1);
+  }
+
   @Test
   void voterAnswersANewTokenOnlyOnceItsRevocationIsDurable() {
     startCluster(3);

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 final class TokenFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final List<Path> MACHINE_NAME_FILES =
+      List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
   private static final Path OWN_PROCESS = Path.of("/proc/self");
   private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
   private static final String SUFFIX = ".freshness";
@@ -47,7 +49,7 @@ final class TokenFile implements AutoCloseable {
   private final Path logFile;
   private final FreshnessToken token;
 
-  private TokenFile(FileChannel channel, Path root, Path logFile) throws IOException {
+  private TokenFile(FileChannel channel, Path path, Path root, Path logFile) throws IOException {
     this.channel = channel;
     this.root = root;
     this.logFile = logFile;
@@ -62,7 +64,7 @@ final class TokenFile implements AutoCloseable {
     }
     MemorySegment memory =
         channel.map(FileChannel.MapMode.READ_WRITE, 0, FreshnessToken.SIZE_BYTES, Arena.ofAuto());
-    token = new FreshnessToken(memory, new SecureRandom());
+    token = new FreshnessToken(memory, computeLocationId(path), new SecureRandom());
     if (!label.equals(createLabel())) {
       token.distrustDisk();
     }
@@ -83,7 +85,7 @@ final class TokenFile implements AutoCloseable {
       deleteOrphans(directory, path);
       FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
       try {
-        return new TokenFile(channel, realRoot, logFile);
+        return new TokenFile(channel, path.toRealPath(), realRoot, logFile);
       } catch (IOException failure) {
         channel.close();
         throw failure;
@@ -164,6 +166,15 @@ final class TokenFile implements AutoCloseable {
             ? new TreeMap<>(Files.readAttributes(logFile, "unix:ino,creationTime")).toString()
             : "",
         root.toString());
+  }
+
+  /** Many container images have no machine id. The name of {@code path} covers the directory. */
+  private static long computeLocationId(Path path) throws IOException {
+    StringBuilder location = new StringBuilder(path.toString());
+    for (Path file : MACHINE_NAME_FILES) {
+      location.append(Files.isReadable(file) ? Files.readString(file) : "");
+    }
+    return UUID.nameUUIDFromBytes(location.toString().getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   private static String readBootId() throws IOException {

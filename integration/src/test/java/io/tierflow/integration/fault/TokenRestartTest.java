@@ -88,6 +88,21 @@ class TokenRestartTest {
   }
 
   @Test
+  void movedDirectoryIsConfirmedOnlyWithTheStatementAboutItsOldToken() throws Exception {
+    try (TokenCluster cluster = new TokenCluster(directory, 1)) {
+      cluster.createInstance(0, 0);
+      cluster.setSetting(0, "token-dir", cluster.tokenDirectory.resolve("other-machine"));
+      restartNode(cluster, false);
+      cluster.waitForProblem(0, "cluster confirm --disks");
+
+      assertThat(cluster.runCommand("cluster", "confirm", "--disks").errorOutput())
+          .contains("node 0 has moved", "--moved-disks");
+      assertThat(cluster.runCommand("cluster", "confirm", "--moved-disks").exitCode()).isZero();
+      cluster.completeInstances(0, 1);
+    }
+  }
+
+  @Test
   void onlyMemberWaitsWithoutItsTokenUnlessItIsLocalOrStandalone() throws Exception {
     try (TokenCluster cluster = new TokenCluster(directory, 1)) {
       cluster.createInstance(0, 0);

@@ -132,6 +132,13 @@ public final class RecoveryCommands {
                       ? "is older than the node's last run, or is another disk"
                       : "has lost entries of groups " + damagedGroupIds));
     }
+    // The voters that are down would keep their records of the earlier token.
+    if (!acceptsDataLoss && !request.getPermitsMovedDisk() && control.hasDiskMoved()) {
+      return createRefusal(
+          ("the disk of node %d has moved from another machine, directory or token-dir. Its freshness token there could later admit an old copy, which loses acknowledged data."
+                  + " Start the nodes that are down. Or delete that token, unless its machine has rebooted or is gone, and run 'tierflow cluster confirm --moved-disks'")
+              .formatted(nodeId));
+    }
     control.confirmDisk();
     replicaLoops.confirmDisk();
     replicaLoops.runOnAll(loop -> loop.getReplicas().discardLostReplicas(lostGroupIds));

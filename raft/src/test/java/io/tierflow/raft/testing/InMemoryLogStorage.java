@@ -41,7 +41,7 @@ public final class InMemoryLogStorage implements LogStorage {
   public InMemoryLogStorage(long diskId, SplittableRandom random) {
     this.diskId = diskId;
     this.random = random;
-    token = new FreshnessToken(tokenMemory, new SplittableRandom(random.nextLong()));
+    token = new FreshnessToken(tokenMemory, 1, new SplittableRandom(random.nextLong()));
   }
 
   /** Runs syncs and reads on an executor of {@code process}, so they share its disk faults. */

@@ -35,6 +35,8 @@ public final class MachineDisk {
   /** The machine's tmpfs, which no copy or restore of the disk includes. */
   private final MemorySegment tokenMemory = FreshnessToken.allocateMemory();
 
+  private long tokenLocationId = 1;
+  private long moveCount;
   private boolean damageInjected;
   private boolean isRestored;
   private boolean hasQuarantinedDisk;
@@ -100,6 +102,8 @@ public final class MachineDisk {
   public MachineDisk moveToOtherMachine() {
     MachineDisk snapshot = createCopy();
     snapshot.tokenMemory.copyFrom(tokenMemory);
+    snapshot.tokenLocationId = tokenLocationId;
+    tokenLocationId = 1 + ++moveCount;
     discardToken();
     return snapshot;
   }
@@ -107,6 +111,7 @@ public final class MachineDisk {
   /** The disk stays as it is. Use each result of {@link #moveToOtherMachine} once. */
   public void returnToMachine(MachineDisk snapshot) {
     tokenMemory.copyFrom(snapshot.tokenMemory);
+    tokenLocationId = snapshot.tokenLocationId;
   }
 
   /** Whether a restore or injected damage may have removed synced data. */
@@ -165,7 +170,7 @@ public final class MachineDisk {
             process.createConcurrentExecutor(),
             settings,
             identity.diskId(),
-            new FreshnessToken(tokenMemory, random));
+            new FreshnessToken(tokenMemory, tokenLocationId, random));
     return new NodeDisk(log, state, metadataFiles, hasQuarantinedDisk);
   }
 }

@@ -63,7 +63,7 @@ final class LogFixture {
             backgroundPoolFactory.apply(process),
             settings,
             DISK_ID,
-            new FreshnessToken(tokenMemory, tokenRandom));
+            new FreshnessToken(tokenMemory, 1, tokenRandom));
     session = log.openSession(process.createEventLoop());
   }
 
