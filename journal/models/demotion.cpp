@@ -30,9 +30,9 @@
   /* The rules. 0 removes one. */                                                                                \
   X(enlarged_quorum, 1) X(enlarged_outgoing_quorum, 1) X(voter_minimum, 1) X(announcement, 1)                    \
   X(log_floor, 1) X(resumption, 1) X(damage_limit, 1) X(stable_rounds, 1) X(readmission, 1)                     \
-  /* The arbiter, which is not built yet, and its rules. */                                                      \
-  X(arbiter, 0) X(restart_asks_arbiter, 1) X(exclusive_grant, 1) X(holder_is_witness, 1) X(current_witnesses, 1) \
-  X(witnesses_block_quorum, 1) X(demoted_log_ignored, 1)
+  /* The arbiter, which then covers each demotion, and its rules. */                                             \
+  X(arbiter, 0) X(asks_arbiter, 1) X(needs_committed_term, 1) X(witnesses_ask_arbiter, 1)                        \
+  X(needs_current_witness, 1) X(witnesses_block_quorums, 1) X(stays_demoted, 1) X(demoted_campaigns, 1)
 #define DECLARE_OPTION(name, value) int name = value;
 struct { OPTIONS(DECLARE_OPTION) } options;
 
@@ -102,6 +102,11 @@ bool has_quorum(LogId log, int supporters) {
          has_set_quorum(configuration.outgoing, supporters, options.enlarged_quorum && options.enlarged_outgoing_quorum);
 }
 
+bool has_no_demoted_member(LogId log) {
+  const Configuration &configuration = logs[log].configuration;
+  return configuration.voters == get_all_nodes() && !configuration.outgoing;
+}
+
 // ---- State ----
 
 enum Role : uint8_t { FOLLOWER, CANDIDATE, LEADER };
@@ -110,11 +115,8 @@ const char *VIOLATION_NAMES[] = {"", "an acknowledged entry is lost", "two leade
                                  "no commit with all nodes up", "no commit with all voters up",
                                  "no commit with one voter and the demoted replicas up"};
 
-// Lets `holders` campaign among all members, with the configuration that precedes `version`.
-struct Grant { uint8_t version; NodeSet holders; };
-
 struct Node {
-  LogId log, overwritten_log, committed_log;
+  LogId log, overwritten_log, committed_log, reported_log[MAX_NODES];
   uint16_t reported_position[MAX_NODES];
   uint8_t match_length[MAX_NODES], reported_version[MAX_NODES];
   uint8_t term, role, commit_length;
@@ -122,17 +124,16 @@ struct Node {
   // The peers whose running process has answered in the previous round, and in this one. A confirmed answer of this round
   // came from the same process as that of the previous one.
   NodeSet previous_processes, current_processes, confirmed_answers;
-  // The voters that may campaign, and whose logs end in the configuration of committed_log.
+  // The peers that were admitted and had caught up when they answered in this round.
   NodeSet witnesses;
-  // The arbiter's answer to this process's admission, and the grant that this process holds.
-  Grant reported_grant, own_grant;
+  // The record's takeover term as this process has read it, and the newest term that it knows to have a commit.
+  uint8_t read_takeover_term, commit_term;
   uint16_t has_voted : 1, is_admitted : 1, is_damaged : 1, is_absent : 1, has_asked_arbiter : 1, counts_all_members : 1, padding : 10;
 };
 struct State {
   LogId acknowledged_log;
   uint16_t elected_terms;
-  uint8_t last_term, changes, writes, restarts, rollbacks, wipes, violation, padding;
-  Grant grant;
+  uint8_t last_term, changes, writes, restarts, rollbacks, wipes, violation, takeover_term, padding[2];
   Node nodes[MAX_NODES];
 };
 static_assert(sizeof(State) % 8 == 0 && std::has_unique_object_representations_v<State>);
@@ -145,7 +146,8 @@ void adopt_term(Node &node, int term) {
   if (term > node.term) node.term = term, node.has_voted = 0, become_follower(node);
 }
 void record_commit(Node &node, LogId log) {
-  if (logs[log].version > logs[node.committed_log].version) node.committed_log = logs[log].configuration_log, node.witnesses = 0;
+  if (logs[log].version > logs[node.committed_log].version) node.committed_log = logs[log].configuration_log;
+  if (options.arbiter) node.commit_term = std::max(node.commit_term, logs[log].term);
 }
 
 // ---- Admission ----
@@ -153,15 +155,32 @@ void record_commit(Node &node, LogId log) {
 int get_floor(const Node &node) { return *std::max_element(node.reported_position, node.reported_position + MAX_NODES); }
 void clear_floor(Node &node) { memset(node.reported_position, 0, sizeof node.reported_position); }
 
+bool excludes_takeover(const Node &node) { return node.has_asked_arbiter && node.read_takeover_term <= node.commit_term; }
+
+// A demoted replica needs no answer of a lost voter, if the group cannot have promoted it without a witness.
+bool has_enough_witnesses(const Node &node, int index) {
+  if (!options.arbiter || !node.witnesses || (options.witnesses_ask_arbiter && !excludes_takeover(node))) return false;
+  auto is_sufficient = [&](LogId log) {
+    const Configuration &configuration = logs[log].configuration;
+    bool is_demoted = !contains_node(configuration.voters, index) ||
+                      (!options.stays_demoted && configuration.outgoing && !contains_node(configuration.outgoing, index));
+    return is_demoted && !(options.witnesses_block_quorums && has_quorum(log, ~node.witnesses));
+  };
+  for (int peer = 0; peer < options.nodes; peer++)
+    for (LogId log = peer == index ? node.log : node.reported_log[peer]; logs[log].version > logs[node.committed_log].version;
+         log = logs[logs[log].configuration_log].parent)
+      if (!is_sufficient(log)) return false;
+  return is_sufficient(node.committed_log);
+}
+
 // The voters and announced replicas of the newest configuration that is known to be committed, and of all later ones.
-NodeSet get_required_nodes(const Node &node) {
+NodeSet get_required_nodes(const Node &node, int index) {
+  if (has_enough_witnesses(node, index)) return node.witnesses;
   const Log &committed = logs[node.committed_log];
   NodeSet required = get_all_voters(node.committed_log) | committed.configuration.announced;
   for (int peer = 0; peer < options.nodes; peer++)
     if (std::max(logs[node.log].last_required_version[peer], node.reported_version[peer]) > committed.version) required |= 1 << peer;
-  // A grant is an announcement of all members, which the arbiter stores.
-  bool may_have_grant = options.arbiter && options.restart_asks_arbiter && (!node.has_asked_arbiter || node.reported_grant.version > committed.version);
-  return may_have_grant ? get_all_nodes() : required;
+  return options.arbiter && options.asks_arbiter && !excludes_takeover(node) ? get_all_nodes() : required;
 }
 
 void admit_node(Node &node, NodeSet answering_nodes) {
@@ -169,37 +188,21 @@ void admit_node(Node &node, NodeSet answering_nodes) {
     if (!contains_node(answering_nodes, peer)) node.reported_position[peer] = 0;
   node.is_admitted = node.has_voted = 1;
   node.answers = node.absent_answers = node.current_processes = node.confirmed_answers = node.witnesses = 0;
-  node.has_asked_arbiter = 0, node.reported_grant = {};
+  node.has_asked_arbiter = node.read_takeover_term = 0;
+  memset(node.reported_log, 0, sizeof node.reported_log);
   memset(node.reported_version, 0, sizeof node.reported_version);
 }
 
-// A demoted replica needs no answer of a lost voter, if the group cannot have left the configuration without the witnesses.
-bool admit_by_witnesses(Node &node, int index) {
-  const Log &committed = logs[node.committed_log];
-  const Grant grant = node.reported_grant;
-  bool knows_later_version = std::max(logs[node.log].version, *std::ranges::max_element(node.reported_version)) > committed.version;
-  bool is_grant_covered = grant.version <= committed.version || (grant.version == committed.version + 1 && grant.holders & node.witnesses);
-  if (!node.has_asked_arbiter || !node.witnesses || knows_later_version || is_voter(node.committed_log, index) ||
-      (options.witnesses_block_quorum && has_quorum(node.committed_log, ~node.witnesses)) || (options.holder_is_witness && !is_grant_covered))
-    return false;
-  return admit_node(node, 0), true;
-}
-
-bool may_campaign(const Node &node, int index) {
-  return node.is_admitted && is_voter(node.log, index) && get_position(node.log) >= get_floor(node);
-}
-bool has_simple_committed_configuration(const Node &node) {
-  const Log &log = logs[node.log];
-  return log.configuration_log == node.committed_log && !log.configuration.outgoing && !log.configuration.announced;
-}
+bool is_current(const Node &node) { return node.is_admitted && get_position(node.log) >= get_floor(node); }
+bool may_campaign(const Node &node, int index) { return is_current(node) && is_voter(node.log, index); }
 
 void finish_round(Node &node, int index) {
-  NodeSet required = get_required_nodes(node), present = ~node.absent_answers;
+  NodeSet required = get_required_nodes(node, index), present = has_enough_witnesses(node, index) ? ~0 : ~node.absent_answers;
   LogId newest_log = logs[node.log].version > logs[node.committed_log].version ? node.log : node.committed_log;
   if (required & ~(node.answers | 1 << index) || !has_quorum(newest_log, present) || !has_quorum(node.committed_log, present)) return;
   bool is_stable = !(required & ~(node.confirmed_answers | 1 << index));
   node.previous_processes = node.current_processes;
-  node.answers = node.absent_answers = node.current_processes = node.confirmed_answers = 0;
+  node.answers = node.absent_answers = node.current_processes = node.confirmed_answers = node.witnesses = 0;
   if (is_stable) admit_node(node, required);
   else clear_floor(node);
 }
@@ -224,11 +227,12 @@ bool query_peer(State &state, int index, int peer_index) {
   record_commit(node, peer.committed_log);
   for (int other = 0; other < options.nodes; other++)
     node.reported_version[other] = std::max(node.reported_version[other], logs[peer.log].last_required_version[other]);
-  bool is_witness = options.arbiter && !is_voter(node.committed_log, index) && has_simple_committed_configuration(peer) &&
-                    peer.committed_log == node.committed_log &&
-                    (options.current_witnesses ? may_campaign(peer, peer_index) : is_voter(peer.log, peer_index));
-  node.witnesses = (node.witnesses & ~(1 << peer_index)) | is_witness << peer_index;
-  if (!admit_by_witnesses(node, index)) finish_round(node, index);
+  if (options.arbiter) {
+    node.commit_term = std::max(node.commit_term, options.needs_committed_term ? peer.commit_term : logs[peer.log].term);
+    node.reported_log[peer_index] = logs[peer.log].configuration_log;
+    node.witnesses = (node.witnesses & ~(1 << peer_index)) | (!peer.is_absent && (is_current(peer) || !options.needs_current_witness)) << peer_index;
+  }
+  finish_round(node, index);
   return true;
 }
 
@@ -236,18 +240,7 @@ bool query_peer(State &state, int index, int peer_index) {
 bool query_arbiter(State &state, int index) {
   Node &node = state.nodes[index];
   if (!options.arbiter || node.is_admitted || node.is_absent) return false;
-  node.has_asked_arbiter = 1, node.reported_grant = state.grant;
-  return true;
-}
-
-// A compare-and-set of the arbiter's record: one holder per configuration, and none for an older one.
-bool request_grant(State &state, int index) {
-  Node &node = state.nodes[index];
-  const Grant grant{uint8_t(logs[node.log].version + 1), NodeSet(1 << index)};
-  if (!options.arbiter || !may_campaign(node, index) || !has_simple_committed_configuration(node) || get_all_voters(node.log) == get_all_nodes() ||
-      state.grant.version > grant.version || (options.exclusive_grant && state.grant.version == grant.version && state.grant.holders != grant.holders))
-    return false;
-  state.grant = node.own_grant = grant;
+  node.has_asked_arbiter = 1, node.read_takeover_term = state.takeover_term;
   return true;
 }
 
@@ -255,7 +248,7 @@ bool query_required_peers(State &state, int index) {
   Node &node = state.nodes[index];
   if (node.is_admitted) return false;
   for (int step = 0; step < 5 * options.nodes && !node.is_admitted; step++)
-    if (int peer = step % options.nodes; peer != index && contains_node(get_required_nodes(node), peer)) query_peer(state, index, peer);
+    if (int peer = step % options.nodes; peer != index && contains_node(get_required_nodes(node, index), peer)) query_peer(state, index, peer);
   return node.is_admitted;
 }
 
@@ -272,12 +265,16 @@ bool resume_identity(State &state, int index, int peer_index) {
 
 // ---- Elections and replication ----
 
-bool start_election(State &state, int index) {
+// A takeover counts the votes of all members. An earlier grant than just before it would only make more admissions wait.
+bool start_election(State &state, int index, bool is_takeover) {
   Node &node = state.nodes[index];
-  if (!may_campaign(node, index) || node.term >= state.last_term) return false;
+  if (!(is_takeover && options.demoted_campaigns ? is_current(node) : may_campaign(node, index)) || node.term >= state.last_term ||
+      (is_takeover && (!options.arbiter || has_no_demoted_member(node.log))))
+    return false;
   adopt_term(node, node.term + 1);
   node.role = CANDIDATE, node.has_voted = 1, node.votes = 1 << index;
-  node.counts_all_members = node.own_grant.version == logs[node.log].version + 1;
+  node.counts_all_members = is_takeover;
+  if (is_takeover) state.takeover_term = std::max(state.takeover_term, node.term);
   return true;
 }
 
@@ -286,11 +283,7 @@ bool request_vote(State &state, int index, int peer_index) {
   if (node.role != CANDIDATE || !(node.counts_all_members || is_voter(node.log, peer_index)) || peer.is_absent || peer.term > node.term)
     return false;
   adopt_term(peer, node.term);
-  // No commit of the candidate's configuration has counted a demoted replica, so its longer log is no reason to refuse.
-  bool ignores_log = options.demoted_log_ignored && node.counts_all_members && !is_voter(node.log, peer_index) &&
-                     (logs[peer.log].version > logs[peer.committed_log].version ? logs[peer.log].configuration_log : peer.committed_log) ==
-                         logs[node.log].configuration_log;
-  if (!peer.is_admitted || peer.has_voted || (!ignores_log && get_position(node.log) < std::max(get_position(peer.log), get_floor(peer)))) return true;
+  if (!peer.is_admitted || peer.has_voted || get_position(node.log) < std::max(get_position(peer.log), get_floor(peer))) return true;
   peer.has_voted = 1, node.votes |= 1 << peer_index;
   if (!has_quorum(node.counts_all_members ? 0 : node.log, node.votes)) return true;
   if (state.elected_terms >> node.term & 1) state.violation = TWO_LEADERS;
@@ -375,6 +368,8 @@ void restart_node(State &state, int index, LogId log, int term, LogId committed_
   const Node previous = node;
   node = Node{};
   node.log = log, node.term = term, node.committed_log = committed_log;
+  // The commit index is certain to be on the disk only up to the last committed configuration.
+  if (options.arbiter) node.commit_term = logs[committed_log].term;
   node.overwritten_log = previous.overwritten_log, node.is_damaged = previous.is_damaged;
 }
 
@@ -395,7 +390,7 @@ bool damage_disk(State &state, int index, LogId log) {
 
 #define ACTIONS(X) \
   X(QUERY) X(RESUME) X(CAMPAIGN) X(REQUEST_VOTE) X(REPLICATE) X(COMMIT) X(WRITE) X(CHANGE) X(SIMPLIFY) \
-  X(ASK_ARBITER) X(GET_GRANT) X(RESTART) X(ROLL_BACK) X(WIPE)
+  X(ASK_ARBITER) X(TAKE_OVER) X(RESTART) X(ROLL_BACK) X(WIPE)
 #define DECLARE_ACTION(name) name,
 #define NAME_ACTION(name) #name,
 enum ActionKind : uint8_t { ACTIONS(DECLARE_ACTION) ACTION_KIND_COUNT };
@@ -414,9 +409,9 @@ bool execute_action(State &state, Action action) {
   switch (action.kind) {
     case QUERY: return action.peers ? query_peer(state, index, peer_index) : query_required_peers(state, index);
     case ASK_ARBITER: return query_arbiter(state, index);
-    case GET_GRANT: return request_grant(state, index);
+    case TAKE_OVER: return start_election(state, index, true);
     case RESUME: return resume_identity(state, index, peer_index);
-    case CAMPAIGN: return start_election(state, index);
+    case CAMPAIGN: return start_election(state, index, false);
     case REQUEST_VOTE: return request_vote(state, index, peer_index);
     case REPLICATE:
       if (!replicate_log(state, index, peer_index, action.length)) return false;
@@ -467,7 +462,7 @@ std::vector<Action> list_actions(const State &state) {
     bool is_leader = node.role == LEADER;
     add_action(node.is_admitted && node.term < state.last_term, CAMPAIGN);
     add_action(is_leader, COMMIT), add_action(is_leader, SIMPLIFY), add_action(is_leader && state.writes, WRITE);
-    add_action(options.arbiter && !node.is_admitted, ASK_ARBITER), add_action(options.arbiter && node.is_admitted, GET_GRANT);
+    add_action(options.arbiter && !node.is_admitted, ASK_ARBITER), add_action(options.arbiter && node.is_admitted, TAKE_OVER);
     add_action(options.coarse_actions, QUERY), add_action(state.restarts, RESTART), add_action(state.wipes, WIPE);
     for (int peer = 0; peer < options.nodes; peer++) {
       if (peer == index) continue;
@@ -514,8 +509,7 @@ bool run_fair_schedule(State &state, NodeSet live_nodes) {
     normalize_state(state);
     for (int index = 0; index < options.nodes; index++) {
       State next = state;
-      if (round > 4) request_grant(next, index);
-      if (!contains_node(live_nodes, index) || !start_election(next, index)) continue;
+      if (!contains_node(live_nodes, index) || !((round > 4 && start_election(next, index, true)) || start_election(next, index, false))) continue;
       for_each_pair([&](int candidate, int peer) { if (candidate == index) request_vote(next, index, peer); });
       replicate_and_commit(next, index, live_nodes);
       if (next.nodes[index].commit_length) return normalize_state(state = next), true;
@@ -544,11 +538,13 @@ Violation check_availability(const State &state) {
   // A wiped disk together with a restart of another replica may need an operator.
   if (absent && unadmitted) return NONE;
   if (!can_commit(get_all_nodes())) return STOPS_WITH_ALL_NODES;
-  bool has_grant = state.grant.version > acknowledged.version;
+  // A grant makes restarts wait for all members, until a voter has synced a commit of its term.
+  bool has_grant = state.takeover_term > logs[acknowledged.configuration_log].term;
   if (is_final && !has_grant && informed & voters && !can_commit(voters)) return STOPS_WITH_ALL_VOTERS;
   for (int index = 0; options.arbiter && is_final && !absent && index < options.nodes; index++) {
-    bool is_survivor = contains_node(voters & informed & ~unadmitted, index) && !has_quorum(state.acknowledged_log, ~(1 << index)) &&
-                       has_simple_committed_configuration(state.nodes[index]) && (!has_grant || contains_node(state.grant.holders, index));
+    bool is_survivor = contains_node(voters & informed & ~unadmitted, index) && !has_quorum(state.acknowledged_log, ~(1 << index)) && !(has_grant && unadmitted);
+    // As after any admission, a replica waits for the longest log that it was told of.
+    for (int peer = 0; peer < options.nodes; peer++) is_survivor &= get_floor(state.nodes[peer]) <= get_position(state.nodes[index].log);
     if (is_survivor && !can_commit((get_all_nodes() & ~voters) | 1 << index)) return STOPS_WITH_ONE_VOTER;
   }
   return NONE;
@@ -617,7 +613,7 @@ int run_random_walks(const State &initial) {
   for (int walk = 0; walk < options.walks; walk++) {
     double kind_weights[ACTION_KIND_COUNT], link_weights[MAX_NODES][MAX_NODES + 1];
     for (double &weight : kind_weights) weight = 1 << random() % 4;
-    kind_weights[CAMPAIGN] *= 0.03, kind_weights[CHANGE] *= 0.3, kind_weights[WRITE] *= 0.1, kind_weights[COMMIT] *= 4, kind_weights[GET_GRANT] *= 0.05;
+    kind_weights[CAMPAIGN] *= 0.03, kind_weights[CHANGE] *= 0.3, kind_weights[WRITE] *= 0.1, kind_weights[COMMIT] *= 4, kind_weights[TAKE_OVER] *= 0.03;
     kind_weights[RESTART] *= 0.005, kind_weights[WIPE] *= 0.005, kind_weights[ROLL_BACK] *= 0.002;
     State state = initial;
     std::vector<Action> trace;

@@ -1,4 +1,4 @@
-// A model of Raft with admission and the freshness token. See ../freshness-token.md.
+// A model of Raft with admission and the freshness token. See ../freshness-token.md and ../arbiter.md.
 // Usage: g++ -O2 -std=c++20 -o model freshness-token.cpp && ./model [option=value ...]
 //
 // A step is a request to a set of replicas together with their responses. A replica outside the
@@ -17,14 +17,18 @@
 #include <vector>
 
 #define OPTIONS(X)                                                                                 \
-  X(nodes, 3) X(spares, 0) X(walks, 0) X(steps, 60) X(seed, 1) X(hash_bits, 28)                    \
+  X(nodes, 3) X(spares, 0) X(walks, 0) X(steps, 60) X(seed, 1) X(hash_bits, 28) X(demoted, 0)      \
+  /* With 1, the arbiter covers each demotion. With 2, only those of odd nodes. */                  \
+  X(arbiter, 0)                                                                                    \
   /* Budgets. A move leaves a copy of the disk and the token on the previous machine. */           \
   X(elections, 1) X(writes, 1) X(changes, 0) X(kills, 1) X(reboots, 0) X(restores, 0) X(moves, 1)  \
   /* Rules. 0 removes one. */                                                                      \
   X(covers_term, 1) X(needs_vouchers, 1) X(needs_catch_up, 1) X(forbids_start_term, 1)             \
   X(revokes_durably, 1) X(clears_at_demotion, 1)                                                   \
   X(clears_at_full_admission, 1) X(needs_current_voucher, 1) X(needs_all_configurations, 1)        \
-  X(needs_corroboration, 1) X(needs_half_of_members, 1) X(adopts_revocations, 1)
+  X(needs_corroboration, 1) X(needs_half_of_members, 1) X(adopts_revocations, 1)                \
+  X(asks_arbiter, 1) X(needs_committed_term, 1) X(inherits_arbiter, 1) X(witnesses_ask_arbiter, 1) \
+  X(needs_current_witness, 1) X(witnesses_block_quorums, 1) X(stays_demoted, 1) X(forgets_demoted, 1)
 #define DECLARE_OPTION(name, value) int name = value;
 struct { OPTIONS(DECLARE_OPTION) } options;
 
@@ -34,7 +38,8 @@ using NodeSet = uint8_t;
 // Each entry repeats the configuration that is in force. `version` counts the changes.
 struct Entry {
   uint8_t term, version;
-  NodeSet voters, outgoing, announced, members;
+  NodeSet voters, outgoing, announced, members, outgoing_members;
+  uint8_t is_arbitrated;
   bool operator==(const Entry &) const = default;
 };
 struct Log {
@@ -52,12 +57,14 @@ struct Disk {
   uint8_t commit_length, term, has_voted, token, recorded_tokens[MAX_NODES];
 };
 struct Answer {
-  uint8_t last_term, length, version, vouches, is_corroborated;
-  Entry uncommitted[3];
+  uint8_t last_term, length, version, vouches, is_corroborated, is_witness;
+  Entry uncommitted[5];
 };
 struct Node {
   Disk disk, parked_disk;
   uint8_t is_leader, is_admitted, is_damaged, forbidden_term, floor_term, floor_length, round, is_corroborated;
+  // The record's takeover term as this process has read it, and the newest term that it knows to have a commit.
+  uint8_t has_read_record, read_takeover_term, reported_commit_term;
   uint8_t admitted_token, revoked_tokens[MAX_NODES];
   NodeSet answered;
   Entry reported_committed;
@@ -65,11 +72,11 @@ struct Node {
 };
 struct State {
   Log committed;
-  uint8_t elections, writes, changes, kills, reboots, restores, moves, token_count, violation, elected_terms[4];
+  uint8_t elections, writes, changes, kills, reboots, restores, moves, token_count, takeover_term, violation, elected_terms[4];
   Node nodes[MAX_NODES];
 };
 const char *VIOLATIONS[] = {"", "a committed entry is lost", "a term has two leaders", "an outdated disk is admitted by its token"};
-long token_admission_count;
+long token_admission_count, witness_admission_count, takeover_count;
 
 // The last `spares` nodes start as learners, and each can replace one member.
 int get_replica_count() { return options.nodes - options.spares; }
@@ -81,6 +88,18 @@ bool has_majority(NodeSet voters, NodeSet supporters) {
 }
 bool has_quorum(const Entry &entry, NodeSet supporters) {
   return has_majority(entry.voters, supporters) && has_majority(entry.outgoing, supporters);
+}
+// Returns the configuration that a takeover counts the votes of, and appends.
+Entry include_demoted(Entry entry) {
+  return {entry.term, uint8_t(entry.version + 1), entry.members, entry.outgoing_members, 0, entry.members, entry.outgoing_members, 0};
+}
+NodeSet get_demoted(const Entry &entry) { return (entry.members & ~entry.voters) | (entry.outgoing_members & ~entry.outgoing); }
+NodeSet get_unrecorded(const Entry &entry) { return entry.is_arbitrated && options.forgets_demoted ? get_demoted(entry) : 0; }
+int get_commit_term(const Node &node) {
+  return node.disk.log.entries[(options.needs_committed_term ? node.disk.commit_length : node.disk.log.length) - 1].term;
+}
+bool excludes_takeover(const Node &node) {
+  return node.has_read_record && node.read_takeover_term <= std::max<int>(get_commit_term(node), node.reported_commit_term);
 }
 bool is_voter(const State &state, int index) { return contains(get_voters(state.nodes[index].disk.log.get_last()), index); }
 int get_floor(const Node &node) { return node.floor_term << 8 | node.floor_length; }
@@ -120,7 +139,8 @@ bool has_voucher_quorum(const Node &node, int index, bool needs_corroboration) {
 }
 void admit_node(Node &node, bool forbids_term) {
   node.is_admitted = 1, node.forbidden_term = forbids_term ? node.disk.term : 0;
-  node.round = node.answered = node.is_corroborated = 0, node.reported_committed = {};
+  node.round = node.answered = node.is_corroborated = 0, node.has_read_record = node.read_takeover_term = node.reported_commit_term = 0;
+  node.reported_committed = {};
   memset(node.answers, 0, sizeof node.answers);
 }
 void admit_by_token(State &state, Node &node) {
@@ -128,12 +148,28 @@ void admit_by_token(State &state, Node &node) {
   if (node.admitted_token != node.disk.token) state.violation = 3;
   admit_node(node, options.forbids_start_term);
 }
+// Returns the replicas whose answers admit a demoted one without those of the other voters, or 0.
+NodeSet find_witnesses(const Node &node, int index) {
+  NodeSet witnesses = 0;
+  for (int peer = 0; peer < options.nodes; peer++) witnesses |= (contains(node.answered, peer) && node.answers[peer].is_witness) << peer;
+  bool is_sufficient = excludes_takeover(node) || !options.witnesses_ask_arbiter;
+  visit_configurations(node, [&](const Entry &entry) {
+    is_sufficient &= entry.is_arbitrated && contains(options.stays_demoted ? entry.members & ~entry.voters : get_demoted(entry), index) &&
+                     !(options.witnesses_block_quorums && has_quorum(entry, ~witnesses));
+  });
+  return is_sufficient ? witnesses : 0;
+}
 void advance_admission(State &state, int index) {
   Node &node = state.nodes[index];
   node.is_corroborated |= has_voucher_quorum(node, index, false);
   if (has_voucher_quorum(node, index, options.needs_corroboration)) return admit_by_token(state, node);
   NodeSet required = 0;
-  visit_configurations(node, [&](const Entry &entry) { required |= get_voters(entry) | entry.announced; });
+  visit_configurations(node, [&](const Entry &entry) {
+    bool may_have_takeover = entry.is_arbitrated && options.asks_arbiter && !excludes_takeover(node);
+    required |= get_voters(may_have_takeover ? include_demoted(entry) : entry) | entry.announced;
+  });
+  NodeSet witnesses = find_witnesses(node, index);
+  if (witnesses) required = witnesses;
   if (required & ~node.answered & ~(1 << index)) return;
   if (!node.round++) return void(node.answered = 0);
   for (int peer = 0; peer < options.nodes; peer++) {
@@ -141,6 +177,7 @@ void advance_admission(State &state, int index) {
     if (contains(required, peer) && (answer.last_term << 8 | answer.length) > get_floor(node))
       node.floor_term = answer.last_term, node.floor_length = answer.length;
   }
+  witness_admission_count += witnesses != 0;
   if (options.clears_at_full_admission) clear_records(node);
   node.admitted_token = node.disk.token;
   admit_node(node, true);
@@ -156,6 +193,8 @@ void query_peer(State &state, int index, int peer_index) {
   Answer &answer = node.answers[peer_index] = {};
   answer.version = log.get_last().version, answer.vouches = recorded != 0;
   answer.is_corroborated = recorded && (peer.is_admitted || peer.is_corroborated);
+  answer.is_witness = options.arbiter && (is_current(peer) || !options.needs_current_witness);
+  if (options.arbiter) node.reported_commit_term = std::max<int>(node.reported_commit_term, get_commit_term(peer));
   if (is_voter(state, peer_index)) answer.last_term = log.get_last().term, answer.length = log.length;
   Entry committed = log.entries[peer.disk.commit_length - 1];
   for (int count = 0, position = peer.disk.commit_length; position < log.length; position++)
@@ -173,9 +212,16 @@ bool query_peers(State &state, int index, NodeSet peers) {
     if (peer != index && contains(peers, peer)) query_peer(state, index, peer), advance_admission(state, index);
   return true;
 }
+// A linearizable read of the control group's record.
+bool read_record(State &state, int index) {
+  Node &node = state.nodes[index];
+  node.has_read_record = 1, node.read_takeover_term = state.takeover_term;
+  return options.arbiter && !node.is_admitted;
+}
 bool record_tokens(State &state, int index, NodeSet peers) {
   Node &node = state.nodes[index];
   if (!is_current(node) || !is_voter(state, index)) return false;
+  peers &= ~get_unrecorded(node.disk.log.get_last()) & ~get_unrecorded(node.disk.log.entries[node.disk.commit_length - 1]);
   for (int peer = 0; peer < options.nodes; peer++)
     if (peer != index && contains(peers & node.disk.log.entries[node.disk.commit_length - 1].members, peer) &&
         (options.needs_catch_up ? is_current(state.nodes[peer]) : state.nodes[peer].is_admitted))
@@ -183,32 +229,39 @@ bool record_tokens(State &state, int index, NodeSet peers) {
   return true;
 }
 
+void forget_demoted(Node &node, const Entry &entry) {
+  for (int peer = 0; peer < options.nodes; peer++)
+    if (contains(get_unrecorded(entry), peer)) node.disk.recorded_tokens[peer] = node.revoked_tokens[peer] = 0;
+}
 bool append_entry(Node &node, Entry entry) {
   if (node.disk.log.length == MAX_ENTRIES) return false;
-  entry.term = node.disk.term;
+  entry.term = node.disk.term, forget_demoted(node, entry);
   node.disk.log.entries[node.disk.log.length++] = entry;
   return true;
 }
-bool run_election(State &state, int index, NodeSet peers) {
+// An earlier grant than just before the takeover would only make more admissions wait.
+bool run_election(State &state, int index, NodeSet peers, bool is_takeover) {
   Node &node = state.nodes[index];
-  if (!state.elections || !is_current(node) || !is_voter(state, index)) return false;
+  const Entry entry = is_takeover ? include_demoted(node.disk.log.get_last()) : node.disk.log.get_last();
+  if (!state.elections || !is_current(node) || !contains(get_voters(entry), index) || (is_takeover && !node.disk.log.get_last().is_arbitrated)) return false;
+  if (is_takeover) state.takeover_term = std::max<int>(state.takeover_term, node.disk.term + 1);
   state.elections--;
   adopt_term(node, node.disk.term + 1), node.disk.has_voted = 1;
   int term = node.disk.term, position = node.disk.log.get_position();
   NodeSet votes = 1 << index;
   for (int peer_index = 0; peer_index < options.nodes; peer_index++) {
     Node &peer = state.nodes[peer_index];
-    if (peer_index == index || !contains(peers & get_voters(node.disk.log.get_last()), peer_index)) continue;
+    if (peer_index == index || !contains(peers & get_voters(entry), peer_index)) continue;
     adopt_term(peer, term);
     if (peer.disk.term == term && peer.is_admitted && !peer.disk.has_voted && term > peer.forbidden_term &&
         position >= std::max(peer.disk.log.get_position(), get_floor(peer)))
       peer.disk.has_voted = 1, votes |= 1 << peer_index;
   }
-  if (!has_quorum(node.disk.log.get_last(), votes)) return true;
+  if (!has_quorum(entry, votes)) return true;
   if (contains(state.elected_terms[term / 8], term % 8)) state.violation = 2;
   state.elected_terms[term / 8] |= 1 << term % 8;
-  node.is_leader = 1;
-  return append_entry(node, node.disk.log.get_last());
+  node.is_leader = 1, takeover_count += is_takeover;
+  return append_entry(node, entry);
 }
 // Sends the entries up to `length`, and commits them if a quorum acknowledges them.
 bool replicate_log(State &state, int index, NodeSet peers, int length) {
@@ -222,10 +275,11 @@ bool replicate_log(State &state, int index, NodeSet peers, int length) {
     if (peer_index == index || !contains(peers, peer_index) || peer.disk.term > node.disk.term) continue;
     adopt_term(peer, node.disk.term);
     if (!log.is_prefix_of(peer.disk.log)) {
-      for (int position = 0; position < length; position++)
-        if (!(log.entries[position] == peer.disk.log.entries[position]) &&
-            !contains(get_voters(log.entries[position]), peer_index) && options.clears_at_demotion)
-          clear_records(peer);
+      for (int position = 0; position < length; position++) {
+        if (log.entries[position] == peer.disk.log.entries[position]) continue;
+        if (!contains(get_voters(log.entries[position]), peer_index) && options.clears_at_demotion) clear_records(peer);
+        forget_demoted(peer, log.entries[position]);
+      }
       peer.disk.log = log;
     }
     peer.disk.commit_length = std::min<int>(peer.disk.log.length, std::max<int>(peer.disk.commit_length, std::min<int>(length, node.disk.commit_length)));
@@ -261,7 +315,9 @@ bool change_configuration(State &state, int index, int peer_index) {
   else if (!(next.voters & peer)) next.announced = peer;
   else if (2 * (std::popcount(next.voters) - 1) > get_replica_count()) next.outgoing = next.voters, next.voters &= ~peer;
   else return false;
-  next.version++;
+  next.version++, next.outgoing_members = next.outgoing ? committed.members : 0;
+  bool is_covered = options.arbiter == 1 || (options.arbiter == 2 && peer_index % 2);
+  next.is_arbitrated = get_demoted(next) && (get_demoted(committed) && options.inherits_arbiter ? committed.is_arbitrated : is_covered);
   return contains(next.voters, index) && append_entry(node, next);
 }
 
@@ -322,9 +378,9 @@ void normalize_state(State &state) {
   }
 }
 
-enum Action { QUERY, RECORD, ELECT, REPLICATE, REPLICATE_PREFIX, WRITE, CHANGE, KILL, REBOOT, MOVE, RETURN, RESTORE, ACTION_COUNT };
-const char *ACTION_NAMES[] = {"queries", "records the tokens of", "campaigns among", "replicates to", "replicates all but one entry to",
-                              "appends a write", "changes the role of node", "is killed", "reboots", "moves to another machine",
+enum Action { QUERY, RECORD, ELECT, TAKE_OVER, REPLICATE, REPLICATE_PREFIX, READ, WRITE, CHANGE, KILL, REBOOT, MOVE, RETURN, RESTORE, ACTION_COUNT };
+const char *ACTION_NAMES[] = {"queries", "records the tokens of", "campaigns among", "takes over among", "replicates to", "replicates all but one entry to",
+                              "reads the record", "appends a write", "changes the role of node", "is killed", "reboots", "moves to another machine",
                               "returns to its old disk and token", "is restored to the log length"};
 // `argument` is a NodeSet up to REPLICATE_PREFIX, a node for CHANGE and a log length for RESTORE.
 struct Step { int action, index, argument; };
@@ -336,7 +392,9 @@ bool apply_step(State &state, Step step) {
   bool is_enabled =
       action == QUERY ? !state.nodes[index].is_admitted && query_peers(state, index, argument)
       : action == RECORD ? record_tokens(state, index, argument)
-      : action == ELECT ? run_election(state, index, argument)
+      : action == ELECT ? run_election(state, index, argument, false)
+      : action == TAKE_OVER ? run_election(state, index, argument, true)
+      : action == READ ? read_record(state, index)
       : action == REPLICATE ? replicate_log(state, index, argument, length)
       : action == REPLICATE_PREFIX ? length > 2 && replicate_log(state, index, argument, length - 1)
       : action == WRITE ? append_write(state, index)
@@ -362,6 +420,11 @@ State create_initial_state() {
     node.is_admitted = 1, node.is_leader = index == 0, node.admitted_token = index + 1;
     for (int peer = 0; peer < get_replica_count() && contains(members, index); peer++)
       node.disk.recorded_tokens[peer] = peer == index ? 0 : peer + 1;
+  }
+  for (int count = 0; count < 2 * options.demoted; count++) {
+    int index = get_replica_count() - 1 - count / 2;
+    state.changes += count % 2 == 0, change_configuration(state, 0, index);
+    for (int repeat = 0; repeat < 2; repeat++) replicate_log(state, 0, (1 << index) - 1, state.nodes[0].disk.log.length);
   }
   return state;
 }
@@ -421,7 +484,7 @@ void search_states(const State &state, std::vector<Step> &steps) {
 // it also runs their fault-free sequences among the connected nodes, and omits some of those steps.
 void run_walk(std::mt19937_64 &random) {
   constexpr int SERVE = ACTION_COUNT, RECONFIGURE = SERVE + 1, RECONNECT = SERVE + 2;
-  std::vector<double> weights = {4, 1, 1, 2, 1, 1, 1, 2, 0.5, 2, 2, 0.5, 4, 3, 3};
+  std::vector<double> weights = {4, 1, 1, options.arbiter ? 1.0 : 0, 2, 1, options.arbiter ? 1.0 : 0, 1, 1, 2, 0.5, 2, 2, 0.5, 4, 3, 3};
   for (double &weight : weights) weight *= 1 << random() % 3;
   std::discrete_distribution<int> actions(weights.begin(), weights.end());
   State state = create_initial_state();
@@ -443,10 +506,11 @@ void run_walk(std::mt19937_64 &random) {
     if (action == RECONNECT) {
       connected = random() % 2 ? (random() | random()) % 32 : connected ^ 1 << index;
     } else if (action == SERVE) {
+      for (int peer = 0; peer < options.nodes && options.arbiter; peer++) try_step(READ, peer, 0);
       try_on_all(QUERY, connected), try_on_all(QUERY, connected);
       bool has_leader = false;
       for (int peer = 0; peer < options.nodes; peer++) has_leader |= contains(connected, peer) && state.nodes[peer].is_leader;
-      if (!has_leader) try_step(ELECT, index, connected);
+      if (!has_leader) try_step(options.arbiter && random() % 2 ? TAKE_OVER : ELECT, index, connected);
       try_on_all(REPLICATE, connected);
       if (random() % 2) try_on_all(RECORD, connected);
     } else if (action == RECONFIGURE) {
@@ -477,5 +541,6 @@ int main(int argument_count, char **arguments) {
     std::vector<Step> steps;
     search_states(create_initial_state(), steps);
   }
-  printf("safe: %zu states, %d walks, %ld admissions by token\n", state_count, options.walks, token_admission_count);
+  printf("safe: %zu states, %d walks, %ld admissions by token, %ld by witnesses, %ld takeovers\n", state_count, options.walks,
+         token_admission_count, witness_admission_count, takeover_count);
 }

@@ -94,7 +94,8 @@ final class ClusterCommand {
                 "Node %d has not answered, so its clock is not confirmed".formatted(nodeId)));
   }
 
-  private static void confirmDisks(AdminClient client, boolean permitsMovedDisks, PrintWriter output) {
+  private static void confirmDisks(
+      AdminClient client, boolean permitsMovedDisks, PrintWriter output) {
     List<Integer> nodeIds = DiskConfirmation.confirmWaitingDisks(client, permitsMovedDisks);
     output.println(
         nodeIds.isEmpty()

@@ -35,7 +35,10 @@ final class DiskConfirmation {
         confirmDisk(
             client,
             address,
-            ConfirmDiskRequest.newBuilder().setNodeId(nodeId).setIsOnlyForWaitingReplicas(true).setPermitsMovedDisk(permitsMovedDisks));
+            ConfirmDiskRequest.newBuilder()
+                .setNodeId(nodeId)
+                .setIsOnlyForWaitingReplicas(true)
+                .setPermitsMovedDisk(permitsMovedDisks));
       } catch (CommandException failure) {
         failures.add("Node %d is not confirmed: %s".formatted(nodeId, failure.getMessage()));
       }

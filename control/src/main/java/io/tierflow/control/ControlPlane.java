@@ -95,16 +95,18 @@ public final class ControlPlane {
    */
   public void start(Runnable onReplicasAllowed) {
     settings.initialMembers().forEach(channel::setPeerAddress);
-    copy.loadFiles(token.getLocationId(), () -> {
-      bootstrap.checkReplicationFactor();
-      if (!copy.isInitialized()) {
-        token.markMetadataCurrent();
-      }
-      if (channel.getClusterId() == 0 || addressCheck.checkMetadata(copy.getNewest())) {
-        onReplicasAllowed.run();
-      }
-      onTick();
-    });
+    copy.loadFiles(
+        token.getLocationId(),
+        () -> {
+          bootstrap.checkReplicationFactor();
+          if (!copy.isInitialized()) {
+            token.markMetadataCurrent();
+          }
+          if (channel.getClusterId() == 0 || addressCheck.checkMetadata(copy.getNewest())) {
+            onReplicasAllowed.run();
+          }
+          onTick();
+        });
   }
 
   public void onMessage(int fromNodeId, ControlMessage message) {

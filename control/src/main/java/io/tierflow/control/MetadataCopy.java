@@ -63,7 +63,9 @@ final class MetadataCopy {
 
   void loadFiles(long tokenLocationId, Runnable onLoaded) {
     diskExecutor.submit(
-        () -> new Loaded(files.loadContents(), DiskHistory.recordStart(files, processId, tokenLocationId)),
+        () ->
+            new Loaded(
+                files.loadContents(), DiskHistory.recordStart(files, processId, tokenLocationId)),
         result -> {
           MetadataFiles.Contents contents = result.contents();
           history = result.history();

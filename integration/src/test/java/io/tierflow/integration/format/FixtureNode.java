@@ -38,7 +38,9 @@ public final class FixtureNode implements AutoCloseable {
     int grpcPort = TestCluster.findFreeBasePort();
     restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
     confirmation =
-        new String[] {"cluster", "confirm", "--moved-disks", "--time", "--address=127.0.0.1:" + grpcPort};
+        new String[] {
+          "cluster", "confirm", "--moved-disks", "--time", "--address=127.0.0.1:" + grpcPort
+        };
     child =
         ChildProcess.start(
             dataDirectory.getParent(),
