@@ -144,7 +144,7 @@ class BpmnCompilerTest {
     assertThat(task.isJobBased()).isFalse();
     assertThat(
             task.evaluateHeadersJson(
-                name -> name.equals("owner") ? JsonDocuments.encodeString("u1") : null, 0))
+                name -> name.equals("owner") ? JsonDocuments.encodeString("u1") : null, 0, 0))
         .isEqualTo(
             "{\"io.camunda.zeebe:assignee\":\"u1\",\"io.camunda.zeebe:candidateGroups\":\"[\\\"a\\\",\\\"b\\\"]\"}");
   }

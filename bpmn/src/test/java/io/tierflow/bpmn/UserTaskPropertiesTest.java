@@ -42,7 +42,7 @@ class UserTaskPropertiesTest {
         compileTask(
             "<zeebe:assignmentDefinition assignee='=value'/><zeebe:taskSchedule dueDate='=value'/>");
 
-    assertThat(task.evaluateHeadersJson(createLookup(value), 0)).isEqualTo("{}");
+    assertThat(task.evaluateHeadersJson(createLookup(value), 0, 0)).isEqualTo("{}");
     assertThat(task.evaluateAttributes(createLookup(value), 0))
         .isEqualTo(new UserTaskAttributes("", List.of(), List.of(), null, null, 50, ""));
   }
@@ -70,7 +70,7 @@ class UserTaskPropertiesTest {
     assertThatThrownBy(() -> compileTask(format.formatted(value))).hasMessageContaining(message);
     assertThatThrownBy(() -> task.evaluateAttributes(createLookup(value), 0))
         .hasMessageContaining(message);
-    assertThatThrownBy(() -> task.evaluateHeadersJson(createLookup(value), 0))
+    assertThatThrownBy(() -> task.evaluateHeadersJson(createLookup(value), 0, 0))
         .hasMessageContaining(message);
     assertThat(task.evaluateValidAttributes(createLookup(value), 0))
         .isEqualTo(compileTask(LISTED).evaluateAttributes(VariableLookup.EMPTY, 0));
@@ -92,7 +92,7 @@ class UserTaskPropertiesTest {
             "review",
             UserTask.class);
 
-    assertThat(task.evaluateHeadersJson(VariableLookup.EMPTY, 0))
+    assertThat(task.evaluateHeadersJson(VariableLookup.EMPTY, 0, 0))
         .isEqualTo("{\"io.camunda.zeebe:dueDate\":\"31.01.2030\"}");
     assertThat(task.evaluateAttributes(VariableLookup.EMPTY, 0).dueMillis()).isNull();
   }
@@ -109,7 +109,7 @@ class UserTaskPropertiesTest {
         .hasMessageContaining("the limit is 8192");
     assertThatThrownBy(() -> compileTask(LISTED + assignment).evaluateAttributes(lookup, 0))
         .hasMessageContaining("at most 8192 bytes");
-    assertThat(compileTask(headers + assignment).evaluateHeadersJson(lookup, 0))
+    assertThat(compileTask(headers + assignment).evaluateHeadersJson(lookup, 0, 0))
         .hasSizeGreaterThan(2 * text.length());
   }
 

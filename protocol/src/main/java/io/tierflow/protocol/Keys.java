@@ -1,5 +1,6 @@
 package io.tierflow.protocol;
 
+import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.NavigableMap;
 
@@ -24,6 +25,12 @@ public final class Keys {
   /** Returns a view of the entries of {@code valuesByKey} whose keys are in {@code slot}. */
   public static <V> Map<Long, V> getSlotEntries(NavigableMap<Long, V> valuesByKey, int slot) {
     return valuesByKey.subMap(createKey(slot, 0), true, createKey(slot, getCounter(-1)), true);
+  }
+
+  /** A variable has no generated key, so searches derive one. The history store persists it. */
+  public static long computeVariableKey(long scopeKey, String name) {
+    ByteString digest = Deployments.computeDigest(ByteString.copyFromUtf8(scopeKey + " " + name));
+    return digest.asReadOnlyByteBuffer().getLong() >>> 1;
   }
 
   public static long getCounter(long key) {

@@ -8,6 +8,14 @@ public final class UserTask extends Activity {
   /** The job type of user tasks without a {@code zeebe:userTask} element. */
   public static final String JOB_TYPE = "io.camunda.zeebe:userTask";
 
+  public static final int MAX_PRIORITY = 100;
+
+  /**
+   * For a task with {@code zeebe:userTask}, the limit on each property, and on its name and headers
+   * together. A list reads thousands of such tasks at once.
+   */
+  public static final int MAX_LISTED_BYTES = 8 << 10;
+
   private final boolean jobBased;
   private final JobDefinition job;
   private final UserTaskProperties properties;
@@ -33,10 +41,12 @@ public final class UserTask extends Activity {
   /**
    * Returns the static headers plus the evaluated assignment, schedule, priority and form, as a
    * JSON object of strings with names such as {@code io.camunda.zeebe:assignee}.
+   *
+   * @param formKey of the linked form, or 0
    */
-  public String evaluateHeadersJson(VariableLookup lookup, long nowMillis)
+  public String evaluateHeadersJson(VariableLookup lookup, long nowMillis, long formKey)
       throws EvaluationException {
-    return properties.evaluateHeadersJson(lookup, nowMillis);
+    return properties.evaluateHeadersJson(lookup, nowMillis, formKey);
   }
 
   /** Evaluates the properties of a task that is activated at {@code nowMillis}. */

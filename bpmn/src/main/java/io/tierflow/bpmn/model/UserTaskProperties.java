@@ -1,5 +1,7 @@
 package io.tierflow.bpmn.model;
 
+import static io.tierflow.bpmn.model.UserTask.MAX_LISTED_BYTES;
+import static io.tierflow.bpmn.model.UserTask.MAX_PRIORITY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierflow.bpmn.expression.EvaluationException;
@@ -32,13 +34,6 @@ import org.jspecify.annotations.Nullable;
 record UserTaskProperties(List<JsonVariable> staticHeaders, List<Property> properties) {
   private static final String HEADER_PREFIX = "io.camunda.zeebe:";
   private static final int DEFAULT_PRIORITY = 50;
-  private static final int MAX_PRIORITY = 100;
-
-  /**
-   * For a task with {@code zeebe:userTask}, the limit on each property, and on its name and headers
-   * together. A list reads thousands of such tasks at once.
-   */
-  private static final int MAX_LISTED_BYTES = 8 << 10;
 
   /** The attributes that become headers. */
   enum Source {
@@ -160,15 +155,19 @@ record UserTaskProperties(List<JsonVariable> staticHeaders, List<Property> prope
     return new UserTaskProperties(List.copyOf(staticHeaders), List.copyOf(properties));
   }
 
-  String evaluateHeadersJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
+  String evaluateHeadersJson(VariableLookup lookup, long nowMillis, long formKey)
+      throws EvaluationException {
     List<JsonVariable> headers = new ArrayList<>(staticHeaders);
-    evaluateTexts(lookup, nowMillis)
-        .forEach((source, text) -> {
-          if (!text.isEmpty()) {
-            headers.removeIf(header -> header.name().equals(source.headerName));
-            headers.add(new JsonVariable(source.headerName, JsonDocuments.encodeString(text)));
-          }
-        });
+    Map<Source, String> texts = evaluateTexts(lookup, nowMillis);
+    if (formKey != 0) {
+      texts.put(Source.FORM_KEY, Long.toString(formKey));
+    }
+    texts.forEach((source, text) -> {
+      if (!text.isEmpty()) {
+        headers.removeIf(header -> header.name().equals(source.headerName));
+        headers.add(new JsonVariable(source.headerName, JsonDocuments.encodeString(text)));
+      }
+    });
     return new String(JsonDocuments.joinObject(headers), UTF_8);
   }
 

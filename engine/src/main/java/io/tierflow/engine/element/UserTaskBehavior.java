@@ -1,13 +1,18 @@
 package io.tierflow.engine.element;
 
+import io.tierflow.bpmn.model.FormLink;
 import io.tierflow.bpmn.model.UserTask;
 import io.tierflow.bpmn.model.UserTaskAttributes;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.definition.BindingTable;
+import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.schema.BindingTarget;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.protocol.schema.UserTaskView;
 
 /** A user task, which is either a job or an entry of the user task list with the element's key. */
@@ -15,10 +20,11 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
   public void start(FlowContext execution, Element element) throws StepFailure {
     long nowMillis = execution.getCalendarMillis();
+    long formKey = findFormKey(execution, element.getDefinition());
     if (task.isJobBased()) {
       String headersJson =
           StepFailure.evaluateOrFail(
-              () -> task.evaluateHeadersJson(element.getVariables(), nowMillis));
+              () -> task.evaluateHeadersJson(element.getVariables(), nowMillis, formKey));
       execution.getJobs().createJob(element, task.getJob(), headersJson);
       return;
     }
@@ -33,6 +39,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             .setElementId(task.getId())
             .setElementInstanceKey(element.getKey())
             .setDeploymentSequence(execution.getTransaction().getDeploymentSequence())
+            .setFormKey(formKey)
             .setCreationTimeMillis(nowMillis)
             .setRootInstanceKey(element.getInstance().getKey())
             .addAllTags(element.getInstance().getAttributes().getTagsList())
@@ -46,6 +53,19 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             element.getInstance(),
             RecordKind.USER_TASK.createKey(element.getKey()),
             view.toByteString());
+  }
+
+  /** Returns 0 if the task links no form, or no version matches its binding. */
+  private long findFormKey(FlowContext execution, Definition definition) {
+    FormLink link = definition.process().getFormsByElementId().get(task.getId());
+    if (link == null) {
+      return 0;
+    }
+    BindingTable bindings = execution.getState().getDefinitions().getBindings();
+    BindingTarget form =
+        bindings.findTarget(
+            bindings.createSelector(definition, Kind.FORM, link.formId(), link.binding()));
+    return form == null ? 0 : form.getDefinitionKey();
   }
 
   @Override

@@ -65,6 +65,10 @@ public final class IdempotencyKeys {
               + request.getCreateInstance().getProcessId();
       case BROADCAST_SIGNAL -> request.getBroadcastSignal().getName();
       case STORE_POLL_RESULT -> request.getStorePollResult().getJobType();
+      case UPDATE_USER_TASK ->
+          request.getUpdateUserTask().getChangeCase().getNumber()
+              + ":"
+              + Requests.getTargetKey(request);
       default -> Long.toString(Requests.getTargetKey(request));
     };
   }

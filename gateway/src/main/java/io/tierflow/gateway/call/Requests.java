@@ -79,6 +79,8 @@ public final class Requests {
       case SET_VARIABLES -> request.getSetVariables().getElementInstanceKey();
       case RESOLVE_INCIDENT -> request.getResolveIncident().getIncidentKey();
       case COMPLETE_USER_TASK -> request.getCompleteUserTask().getUserTaskKey();
+      case UPDATE_USER_TASK -> request.getUpdateUserTask().getUserTaskKey();
+      case GET_USER_TASK -> request.getGetUserTask().getUserTaskKey();
       case CONFIRM_HIT -> request.getConfirmHit().getKey();
       case LIST_INCIDENTS -> request.getListIncidents().getStartKey();
       case LIST_USER_TASKS -> request.getListUserTasks().getStartKey();

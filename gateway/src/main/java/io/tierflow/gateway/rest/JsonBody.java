@@ -110,6 +110,22 @@ final class JsonBody {
     return operators.takeString("$eq");
   }
 
+  /** Like {@link #takeCondition}, and also accepts {@code $in}. Empty without a condition. */
+  List<String> takeAlternatives(String name) {
+    byte[] value = unreadFields.get(name);
+    if (value == null || value[0] != '{' || new JsonBody(value).hasField("$eq")) {
+      String condition = takeCondition(name);
+      return condition == null ? List.of() : List.of(condition);
+    }
+    JsonBody operators = takeObject(name);
+    operators.isFilter = true;
+    List<String> alternatives = operators.takeStrings("$in");
+    requireType(
+        name, !alternatives.isEmpty(), "a string, or an object with $eq or a non-empty $in");
+    Stream.of("$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
+    return alternatives;
+  }
+
   /** Returns the only item of an array of objects, or null if the array is absent or empty. */
   @Nullable JsonBody takeSingleItem(String name) {
     boolean isEmpty = !hasField(name) || hasEmptyList(name);

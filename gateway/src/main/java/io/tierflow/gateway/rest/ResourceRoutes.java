@@ -4,17 +4,12 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.EvaluateDecisionReque
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.call.CallResult;
-import io.tierflow.gateway.call.Outcome;
-import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.deployment.DeploymentResponses;
 import io.tierflow.gateway.deployment.FormQueries;
 import io.tierflow.gateway.deployment.ResourceApi;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
-import io.tierflow.gateway.validation.Checks;
-import io.tierflow.protocol.schema.ListRecords;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.util.List;
 import java.util.Optional;
@@ -87,27 +82,22 @@ record ResourceRoutes(ClientApi api, ResourceApi resources) {
   }
 
   private void getUserTaskForm(HttpCall call) {
-    long taskKey = RestCalls.getPathKey(call);
-    Checks.requireCondition(taskKey > 0, "The key in the path must be positive");
     CallOptions options = RestCalls.getOptions(call);
     Consumer<CallResult> onFailure = failure -> RestCalls.sendFailure(call, failure);
-    ListRecords.Builder list = ListRecords.newBuilder().setStartKey(taskKey).setLimit(1);
-    api.listRecords(
-        Requests.addressToSlot(Request.newBuilder().setListUserTasks(list)),
-        options,
-        result -> {
-          List<UserTaskView> tasks = result.response().getPage().getUserTasksList();
-          if (!result.isOk()) {
-            onFailure.accept(result);
-          } else if (tasks.isEmpty() || tasks.getFirst().getUserTaskKey() != taskKey) {
-            onFailure.accept(
-                CallResult.createFailure(Outcome.NOT_FOUND, "No user task has the key " + taskKey));
-          } else {
-            resources
-                .forms()
-                .getUserTaskForm(tasks.getFirst(), options, createFormResponder(call), onFailure);
-          }
-        });
+    UserTaskRoutes.createTaskQuery(call)
+        .submitQuery(
+            api,
+            options,
+            result -> {
+              if (result.isOk()) {
+                UserTaskView task = result.response().getUserTask();
+                resources
+                    .forms()
+                    .getUserTaskForm(task, options, createFormResponder(call), onFailure);
+              } else {
+                onFailure.accept(result);
+              }
+            });
   }
 
   private static Consumer<Optional<FormQueries.Form>> createFormResponder(HttpCall call) {

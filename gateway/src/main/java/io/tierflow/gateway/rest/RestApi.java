@@ -35,6 +35,7 @@ public final class RestApi {
     List<HttpRoute> routes = new ArrayList<>(new RestApi(api).createCommandRoutes());
     routes.addAll(new RestQueries(api).createRoutes());
     routes.addAll(new ResourceRoutes(api, resources).createRoutes());
+    routes.addAll(new UserTaskRoutes(api).createRoutes());
     return routes;
   }
 

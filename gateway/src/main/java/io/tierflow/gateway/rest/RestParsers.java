@@ -152,9 +152,24 @@ final class RestParsers {
   }
 
   static Request parseUserTaskCompletion(long userTaskKey, JsonBody body) {
+    checkAction(body, "complete");
+    return Commands.completeUserTask(userTaskKey, body.takeJson(VARIABLES));
+  }
+
+  /** Only task listeners could read a custom action. */
+  static void checkAction(JsonBody body, String defaultAction) {
     String action = body.takeString("action");
     Checks.requireCondition(
-        action.isEmpty() || action.equals("complete"), "A custom action is not supported");
-    return Commands.completeUserTask(userTaskKey, body.takeJson(VARIABLES));
+        action.isEmpty() || action.equals(defaultAction), "A custom action is not supported");
+  }
+
+  /** Reads the sort item of a search that can only be sorted by {@code field}. */
+  static boolean parseIsDescending(JsonBody sort, String field) {
+    Checks.requireCondition(
+        sort.takeString("field").equals(field), "sort[0].field can only be " + field);
+    String direction = sort.takeString("order");
+    Checks.requireCondition(
+        direction.matches("(?i)(asc|desc)?"), "sort[0].order must be ASC or DESC");
+    return direction.equalsIgnoreCase("desc");
   }
 }

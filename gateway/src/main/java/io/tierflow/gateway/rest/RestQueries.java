@@ -60,7 +60,7 @@ public final class RestQueries {
             call -> searchRecords(call.getBody(), RecordKind.USER_TASK)));
   }
 
-  private HttpRoute createRoute(String method, String path, Function<HttpCall, JsonQuery> parser) {
+  HttpRoute createRoute(String method, String path, Function<HttpCall, JsonQuery> parser) {
     return RestCalls.createRoute(
         method,
         path,
@@ -141,6 +141,10 @@ public final class RestQueries {
   static int takeLimit(JsonBody page) {
     Checks.requireCondition(
         page.takeLong("from") == 0, "page.from can only be 0. Use page.after for further pages");
+    return takePageSize(page);
+  }
+
+  static int takePageSize(JsonBody page) {
     int limit = page.hasField("limit") ? page.takeInt("limit") : DEFAULT_LIMIT;
     Checks.requireCondition(
         limit >= 1 && limit <= MAX_LIMIT, "page.limit must be from 1 to " + MAX_LIMIT);

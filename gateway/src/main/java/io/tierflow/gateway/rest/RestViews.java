@@ -14,6 +14,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.JsonTexts;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
@@ -23,9 +24,9 @@ import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
+import io.tierflow.protocol.schema.VariablePage;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -210,12 +211,26 @@ final class RestViews {
     task.getTagsList().forEach(view.putArray("tags")::add);
     properties.getCandidateGroupsList().forEach(view.putArray("candidateGroups")::add);
     properties.getCandidateUsersList().forEach(view.putArray("candidateUsers")::add);
-    return putNulls(view, "formKey", "completionDate");
+    // The API's description requires the last field, and generated clients fail without it.
+    return view.put("formKey", formatKey(task.getFormKey())).putNull("completionDate");
   }
 
-  /** The API's description requires these fields, and generated clients fail without them. */
-  private static ObjectNode putNulls(ObjectNode view, String... names) {
-    Arrays.stream(names).forEach(view::putNull);
+  static JsonNode describeTaskVariables(InstanceView instance) {
+    List<JsonNode> items = new ArrayList<>();
+    for (VariablePage.Item variable : instance.getTaskVariables().getItemsList()) {
+      long variableKey = Keys.computeVariableKey(variable.getScopeKey(), variable.getName());
+      items.add(
+          createEntity()
+              .put("variableKey", formatKey(variableKey))
+              .put("name", variable.getName())
+              .put("value", variable.getValue().toStringUtf8())
+              .put("isTruncated", false)
+              .put("scopeKey", formatKey(variable.getScopeKey()))
+              .put(INSTANCE_KEY, formatKey(instance.getInstanceKey()))
+              .put(ROOT_KEY, formatKey(instance.getRootInstanceKey())));
+    }
+    JsonNode view = describeItems(items, false, null);
+    view.withObjectProperty("page").put("totalItems", instance.getTaskVariables().getTotalCount());
     return view;
   }
 

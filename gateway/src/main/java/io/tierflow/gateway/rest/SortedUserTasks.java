@@ -28,12 +28,7 @@ final class SortedUserTasks {
 
   /** Takes the fields of {@code sort}, and the cursor. Throws InvalidRequestException. */
   SortedUserTasks(JsonBody sort, JsonBody page, int limit) {
-    Checks.requireCondition(
-        sort.takeString("field").equals("creationDate"), "sort[0].field can only be creationDate");
-    String direction = sort.takeString("order");
-    Checks.requireCondition(
-        direction.matches("(?i)(asc|desc)?"), "sort[0].order must be ASC or DESC");
-    order = direction.equalsIgnoreCase("desc") ? ASCENDING.reversed() : ASCENDING;
+    order = RestParsers.parseIsDescending(sort, "creationDate") ? ASCENDING.reversed() : ASCENDING;
     previousTask = page.hasField("after") ? parseCursor(page.takeString("after")) : null;
     this.limit = limit;
   }

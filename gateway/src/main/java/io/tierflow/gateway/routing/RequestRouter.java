@@ -181,6 +181,7 @@ public final class RequestRouter {
       case AWAIT_RESULT,
           RETURN_JOB,
           GET_INSTANCE,
+          GET_USER_TASK,
           GET_DEPLOYMENT_SEQUENCE,
           FIND_INSTANCES,
           CONFIRM_HIT,

@@ -87,7 +87,7 @@ public final class Checks {
     return UnsafeByteOperations.unsafeWrap(document);
   }
 
-  static List<String> checkFetchVariables(List<String> names) {
+  public static List<String> checkFetchVariables(List<String> names) {
     requireCondition(
         names.size() <= MAX_FETCH_VARIABLES
             && names.stream().mapToInt(String::length).sum() <= MAX_FETCH_VARIABLE_CHARS,

@@ -53,6 +53,7 @@ import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.RowCache.RowId;
 import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Element;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Incident;
@@ -101,7 +102,7 @@ final class Projection {
       case OPERATION -> createTarget(Table.OPERATION, event, event.getOperation().getKey());
       case VARIABLE -> {
         Variable variable = event.getVariable();
-        long key = StoredText.hashText(variable.getScopeKey() + " " + variable.getName());
+        long key = Keys.computeVariableKey(variable.getScopeKey(), variable.getName());
         yield createTarget(Table.VARIABLE, event, key);
       }
       case INSTANCE, TOKENS, CHANGE_NOT_SET -> null;

@@ -70,6 +70,8 @@ class FormContractTest extends BothProtocolsTest {
 
     assertThat(client.newUserTaskGetFormRequest(earlyTaskKey).execute().getSchema())
         .isEqualTo(createForm(formId, "a"));
+    assertThat(client.newUserTaskGetRequest(earlyTaskKey).execute().getFormKey())
+        .isEqualTo(first.getFormKey());
     assertThat(client.newUserTaskGetFormRequest(lateTaskKey).execute().getVersion()).isEqualTo(2);
     assertRejected(NOT_FOUND, () -> getStartFormVersion(processKey));
     client.newDeleteResourceCommand(first.getFormKey()).execute();

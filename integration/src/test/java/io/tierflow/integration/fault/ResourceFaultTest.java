@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,7 @@ class ResourceFaultTest {
   private final List<DeploymentEvent> versions = new ArrayList<>();
   private TestCluster cluster;
   private long taskKey;
+  private String assignee;
 
   @Test
   void formsAndDecisionsSurviveFailuresResizesAndRestarts() throws Exception {
@@ -149,6 +151,10 @@ class ResourceFaultTest {
         }
         assertThat(client.newProcessDefinitionGetFormRequest(processKey).execute().getSchema())
             .isEqualTo(createForm("form", "tag-" + version));
+        assertThat(client.newUserTaskGetRequest(taskKey).execute().getAssignee())
+            .isEqualTo(assignee);
+        assignee = UUID.randomUUID().toString();
+        client.newAssignUserTaskCommand(taskKey).assignee(assignee).execute();
         assertThat(client.newUserTaskGetFormRequest(taskKey).execute().getSchema())
             .isEqualTo(createForm("form", "tag-1"));
       }

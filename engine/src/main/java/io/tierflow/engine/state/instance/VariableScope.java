@@ -179,6 +179,10 @@ public final class VariableScope implements VariableLookup {
     }
   }
 
+  long getElementKey() {
+    return element.getKey();
+  }
+
   public VariableSelection selectLocal() {
     VariableSelection selection = new VariableSelection(state.getTransaction());
     addLocalVariables(selection);

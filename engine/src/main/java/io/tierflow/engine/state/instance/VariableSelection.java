@@ -7,9 +7,11 @@ import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.api.Transaction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Variables that are to leave their scopes together. Their sizes are checked before they are
@@ -34,6 +36,15 @@ public final class VariableSelection {
   /** Has no effect if an inner scope has added {@code name}. */
   void addVariable(String name, VariableScope scope) {
     scopeByName.putIfAbsent(name, scope);
+  }
+
+  public Set<String> getNames() {
+    return Collections.unmodifiableSet(scopeByName.keySet());
+  }
+
+  /** Returns the key of the element that defines the selected variable {@code name}. */
+  public long getScopeKey(String name) {
+    return requireNonNull(scopeByName.get(name)).getElementKey();
   }
 
   public int getVariableCount() {

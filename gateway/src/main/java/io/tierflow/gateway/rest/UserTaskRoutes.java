@@ -1,0 +1,148 @@
+package io.tierflow.gateway.rest;
+
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.model.UserTask;
+import io.tierflow.bpmn.timer.TimerSchedule;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.protocol.schema.GetInstance;
+import io.tierflow.protocol.schema.GetUserTask;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UpdateUserTask;
+import io.tierflow.protocol.schema.VariableQuery;
+import java.util.List;
+import java.util.function.Function;
+
+/** The REST endpoints that read or change one open user task. */
+record UserTaskRoutes(ClientApi api) {
+  List<HttpRoute> createRoutes() {
+    return List.of(
+        createQueryRoute("GET", "", UserTaskRoutes::createTaskQuery),
+        createQueryRoute("POST", "/variables/search", UserTaskRoutes::createVariableQuery),
+        createQueryRoute(
+            "POST", "/effective-variables/search", UserTaskRoutes::createVariableQuery),
+        createUpdateRoute("POST", "/assignment", UserTaskRoutes::parseAssignment),
+        createUpdateRoute(
+            "DELETE", "/assignee", _ -> UpdateUserTask.newBuilder().setUnassign(true)),
+        createUpdateRoute("PATCH", "", UserTaskRoutes::parseChangeset));
+  }
+
+  private HttpRoute createQueryRoute(
+      String method, String suffix, Function<HttpCall, JsonQuery> parser) {
+    return new RestQueries(api).createRoute(method, "/user-tasks/{}" + suffix, parser);
+  }
+
+  private HttpRoute createUpdateRoute(
+      String method, String suffix, Function<JsonBody, UpdateUserTask.Builder> parser) {
+    return RestCalls.createRoute(
+        method,
+        "/user-tasks/{}" + suffix,
+        call -> {
+          UpdateUserTask.Builder update =
+              RestCalls.parseBody(call, parser).setUserTaskKey(getTaskKey(call));
+          api.submitCommand(
+              Requests.addressToSlot(Request.newBuilder().setUpdateUserTask(update)),
+              RestCalls.getOptions(call),
+              result -> RestCalls.sendResult(call, result, _ -> HttpReply.NO_CONTENT));
+        });
+  }
+
+  static JsonQuery createTaskQuery(HttpCall call) {
+    GetUserTask.Builder query = GetUserTask.newBuilder().setUserTaskKey(getTaskKey(call));
+    return new JsonQuery(
+        Requests.addressToSlot(Request.newBuilder().setGetUserTask(query)),
+        response -> RestViews.describeUserTask(response.getUserTask()));
+  }
+
+  private static JsonQuery createVariableQuery(HttpCall call) {
+    GetInstance.Builder query =
+        GetInstance.newBuilder()
+            .setInstanceKey(getTaskKey(call))
+            .setTaskVariables(RestCalls.parseBody(call, UserTaskRoutes::parseVariableQuery));
+    return new JsonQuery(
+        Requests.addressToSlot(Request.newBuilder().setGetInstance(query)),
+        response -> RestViews.describeTaskVariables(response.getInstance()));
+  }
+
+  private static VariableQuery parseVariableQuery(JsonBody body) {
+    JsonBody page = body.takeObject("page");
+    int offset = page.takeInt("from");
+    Checks.requireCondition(offset >= 0, "page.from must not be negative");
+    JsonBody sort = body.takeSingleItem("sort");
+    return VariableQuery.newBuilder()
+        .addAllNames(Checks.checkFetchVariables(body.takeFilter().takeAlternatives("name")))
+        .setIsDescending(sort != null && RestParsers.parseIsDescending(sort, "name"))
+        .setOffset(offset)
+        .setLimit(RestQueries.takePageSize(page))
+        .build();
+  }
+
+  private static UpdateUserTask.Builder parseAssignment(JsonBody body) {
+    RestParsers.checkAction(body, "assign");
+    UpdateUserTask.Builder update = UpdateUserTask.newBuilder();
+    update
+        .getAssignBuilder()
+        .setAssignee(Checks.requireName("assignee", body.takeString("assignee")))
+        .setAllowsOverride(!body.hasField("allowOverride") || body.takeBoolean("allowOverride"));
+    return update;
+  }
+
+  private static UpdateUserTask.Builder parseChangeset(JsonBody body) {
+    RestParsers.checkAction(body, "update");
+    JsonBody fields = body.takeObject("changeset");
+    UpdateUserTask.Changeset.Builder changes = UpdateUserTask.Changeset.newBuilder();
+    if (fields.hasField("candidateGroups")) {
+      changes.setCandidateGroups(parseNames(fields, "candidateGroups"));
+    }
+    if (fields.hasField("candidateUsers")) {
+      changes.setCandidateUsers(parseNames(fields, "candidateUsers"));
+    }
+    if (fields.hasField("dueDate")) {
+      changes.setDueDate(parseDate(fields, "dueDate"));
+    }
+    if (fields.hasField("followUpDate")) {
+      changes.setFollowUpDate(parseDate(fields, "followUpDate"));
+    }
+    if (fields.hasField("priority")) {
+      changes.setPriority(fields.takeInt("priority"));
+      Checks.requireCondition(
+          changes.getPriority() >= 0 && changes.getPriority() <= UserTask.MAX_PRIORITY,
+          "changeset.priority must be from 0 to " + UserTask.MAX_PRIORITY);
+    }
+    Checks.requireCondition(
+        !changes.getAllFields().isEmpty(),
+        "changeset must have candidateGroups, candidateUsers, dueDate, followUpDate or priority");
+    return UpdateUserTask.newBuilder().setChangeset(changes);
+  }
+
+  private static UpdateUserTask.Names parseNames(JsonBody fields, String field) {
+    List<String> names = fields.takeStrings(field);
+    byte[] json = JsonDocuments.joinArray(names.stream().map(JsonDocuments::encodeString).toList());
+    Checks.requireCondition(
+        json.length <= UserTask.MAX_LISTED_BYTES,
+        "changeset.%s is longer than %d bytes".formatted(field, UserTask.MAX_LISTED_BYTES));
+    return UpdateUserTask.Names.newBuilder().addAllNames(names).build();
+  }
+
+  /** The empty string clears a date. */
+  private static UpdateUserTask.Date.Builder parseDate(JsonBody fields, String field) {
+    String text = Checks.checkLength("changeset." + field, fields.takeString(field));
+    UpdateUserTask.Date.Builder date = UpdateUserTask.Date.newBuilder();
+    Long millis = TimerSchedule.tryParseDate(text);
+    Checks.requireCondition(
+        millis != null || text.isEmpty(),
+        "changeset.%s must be empty, or a date and time such as 2030-01-31T12:00:00Z"
+            .formatted(field));
+    return millis == null ? date : date.setMillis(millis);
+  }
+
+  private static long getTaskKey(HttpCall call) {
+    long key = RestCalls.getPathKey(call);
+    Checks.requireCondition(key > 0, "The key in the path must be positive");
+    return key;
+  }
+}
