@@ -4,6 +4,8 @@ import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.control.deployment.DeploymentRegistry;
+import io.tierflow.control.history.EventRetention;
+import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.placement.FeatureLevelRules;
 import io.tierflow.control.placement.HotPartitionBalancer;
 import io.tierflow.control.placement.ReplicaPlanner;
@@ -56,6 +58,7 @@ final class ControlLeader {
   private final MemberMonitor members;
   private final PurgeWatermark watermark;
   private final CheckpointCounter checkpoints;
+  private final EventRetention eventRetention;
   private final DefinitionReclaimer reclaimer;
   private final SlotMover mover;
   private final ResizeCoordinator resizes;
@@ -98,6 +101,7 @@ final class ControlLeader {
     publisher = new MetadataPublisher(channel, session.getTerm(), committed);
     members = new MemberMonitor(state, channel, settings.replacementDelayMillis());
     watermark = new PurgeWatermark(state, channel);
+    eventRetention = new EventRetention(state);
     checkpoints = new CheckpointCounter(state, statistics, channel.context.loop());
     reclaimer =
         new DefinitionReclaimer(state, deployments, session, channel.context, this::proposeChanges);
@@ -119,6 +123,7 @@ final class ControlLeader {
   void start() {
     recordControlGroup();
     checkpoints.raiseCheckpoint();
+    HistoryRules.initializeHistory(state);
     proposeChanges(MutationBatch.newBuilder());
     scheduleTick();
   }
@@ -260,6 +265,7 @@ final class ControlLeader {
         && statistics.offerReport(report)) {
       state.putGroup(LeaderRecord.mergeReport(group, nodeId, report));
       mover.applyReport(report);
+      eventRetention.addReport(report);
       watermark.addReport(report, tagged.getPurgeRound());
       reclaimer.addReferences(report.getReferences());
     }
@@ -289,11 +295,16 @@ final class ControlLeader {
     scheduleTick();
     elapsedMillis += TICK_MILLIS;
     members.onTick(TICK_MILLIS);
+    long previousCheckpoint = state.getHeader().getCheckpoint();
     if (watermark.onTick(TICK_MILLIS)) {
       // Both have the same period. In one entry, the checkpoint adds no write to an idle cluster.
       checkpoints.raiseCheckpoint();
     } else {
       checkpoints.onTick(TICK_MILLIS);
+    }
+    if (state.getHeader().getCheckpoint() > previousCheckpoint) {
+      eventRetention.applyLimits();
+      HistoryRules.planIndexNode(state, members::isNodeDead);
     }
     reclaimer.onTick(TICK_MILLIS);
     status.onTick(TICK_MILLIS);

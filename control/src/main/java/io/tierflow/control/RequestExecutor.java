@@ -1,6 +1,7 @@
 package io.tierflow.control;
 
 import io.tierflow.control.deployment.DeploymentRegistry;
+import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.placement.FeatureLevelRules;
 import io.tierflow.control.placement.Membership;
 import io.tierflow.control.placement.RefusalException;
@@ -76,6 +77,7 @@ final class RequestExecutor {
                 request.getAllowsZoneMajority());
         case RAISE_FEATURE_LEVEL ->
             FeatureLevelRules.raiseLevel(state, request.getRaiseFeatureLevel());
+        case HISTORY -> HistoryRules.executeOperation(state, request.getHistory(), response);
         case GET_STATUS -> response.setControlStatus(status.createStatus());
         case OPERATION_NOT_SET ->
             throw new RefusalException("the request names no known operation");

@@ -17,6 +17,7 @@ import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
+import io.tierflow.engine.event.InstanceSnapshots;
 import io.tierflow.engine.execution.DueTaskRunner;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
@@ -39,6 +40,7 @@ import io.tierflow.engine.job.FailedGatewayLeases;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.request.RequestExecutor;
+import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.DefinitionKeys;
@@ -197,6 +199,21 @@ public final class WorkflowEngine implements Engine {
   @Override
   public void findDefinitionKeys(KeyValue record, LongConsumer consumer) {
     DefinitionKeys.findKeys(record, consumer);
+  }
+
+  @Override
+  public KeyRange getInstanceRange(int slot) {
+    return RecordKind.PUBLIC_KEY.startKey(slot).buildRange();
+  }
+
+  @Override
+  public void writeSnapshot(KeyValue record, Runnable onFinished) {
+    InstanceRef instance = InstanceSnapshots.findInstance(record);
+    if (instance == null) {
+      onFinished.run();
+    } else {
+      new SnapshotTask(executor, instance, true, onFinished).submitTask();
+    }
   }
 
   @Override

@@ -15,15 +15,18 @@ import io.tierflow.engine.api.StateMiss;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.protocol.schema.StoredPage;
 import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
@@ -109,6 +112,11 @@ final class MemoryCluster {
 
   /** Applies from a partition's next term. */
   long cycleWorkLimit = EngineSettings.DEFAULT.cycleWorkLimit();
+
+  /** For new instances. Pages go to {@link #eventPages} instead of the store and the statistics. */
+  Level historyLevel = Level.valueOf(System.getProperty("engine.historyLevel", "INSTANCES"));
+
+  final List<StoredPage> eventPages = new ArrayList<>();
 
   boolean isFirstTermAfterLevel1;
   long maxScanBytes;
@@ -323,6 +331,7 @@ final class MemoryCluster {
 
   private void commitTransaction(MemoryTransaction transaction) {
     nextCounter = transaction.nextCounter;
+    transaction.writes.keySet().removeIf(RecordKind.EVENT_PAGE::isKindOf);
     statistics.addTransaction(transaction);
     for (KeyRange range : transaction.deletedRanges) {
       store.subMap(range.start(), range.end()).keySet().forEach(values::remove);
@@ -521,6 +530,16 @@ final class MemoryCluster {
       } catch (IllegalStateException failure) {
         taskFailureListener.accept(failure);
       }
+    }
+
+    @Override
+    public Level getHistoryLevel(String processId) {
+      return historyLevel;
+    }
+
+    @Override
+    public void addEventPage(ByteString key, ByteString value) {
+      eventPages.add(EventPages.createPage(key, value));
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tierflow.partition.command.PartitionEngineHost;
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.partition.command.RequestIntake;
 import io.tierflow.partition.command.SlotLoadCounter;
+import io.tierflow.partition.event.PartitionEvents;
 import io.tierflow.partition.handoff.HandoffSource;
 import io.tierflow.partition.handoff.HandoffTarget;
 import io.tierflow.partition.handoff.SlotMapCheck;
@@ -41,6 +42,7 @@ final class ActivePartition {
   private final HandoffSource handoffSource;
   private final HandoffTarget handoffTarget;
   private final DictionaryRemover dictionaryRemover;
+  private final PartitionEvents events;
   private final BatchTrigger reportTrigger;
   private List<SlotMove> outgoingMoves = List.of();
   private List<SlotMove> incomingMoves = List.of();
@@ -53,7 +55,9 @@ final class ActivePartition {
 
   ActivePartition(PartitionState state) {
     this.state = state;
-    engine = state.environment.engineFactory.apply(new PartitionEngineHost(state));
+    PartitionEngineHost host = new PartitionEngineHost(state);
+    engine = state.environment.engineFactory.apply(host);
+    events = new PartitionEvents(state, host, engine);
     loadCounter = new SlotLoadCounter(state.environment.getMonotonicMillis());
     intake = new RequestIntake(state, engine, loadCounter);
     reportTrigger = new BatchTrigger(state.environment.context.loop(), 0, this::sendReport);
@@ -120,6 +124,8 @@ final class ActivePartition {
       intake.acceptRequests(fromNodeId, batch);
     } else if (envelope.hasSlotCommands()) {
       intake.acceptSlotCommands(fromNodeId, envelope.getSlotCommands());
+    } else if (envelope.hasEventQuery()) {
+      events.onQuery(fromNodeId, envelope.getEventQuery());
     } else if (envelope.getHandoff().hasChunk()) {
       handoffTarget.onChunk(fromNodeId, envelope.getHandoff().getChunk());
     } else {
@@ -192,6 +198,7 @@ final class ActivePartition {
     engine.onTick();
     advanceControlOrders();
     advanceReferenceScan();
+    events.onTick();
     dictionaryRemover.onTick(stateBytes);
     long nowMillis = state.environment.getMonotonicMillis();
     if (nowMillis >= nextReportMillis) {
@@ -257,6 +264,7 @@ final class ActivePartition {
             .setPurgeBoundMillis(Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
             .setIsCongested(state.environment.congestion.wasRecentlyCongested())
             .setCheckpoint(state.counters.causalContext.getCheckpoint())
+            .setEventBytes(state.eventBuffer.getWrittenBytes())
             .setStateBytes(stateBytes);
     Optional.ofNullable(referenceScanner)
         .map(ReferenceScanner::getResult)

@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.Objects;
@@ -106,6 +107,16 @@ record CounterEngine(EngineHost host) implements Engine {
     if (prefixIndex >= 0) {
       consumer.accept(Long.parseLong(key.substring(prefixIndex + REFERENCE_PREFIX.length())));
     }
+  }
+
+  @Override
+  public KeyRange getInstanceRange(int slot) {
+    return new KeyRange(StorageKeys.getPrefix(slot), StorageKeys.getPrefix(slot));
+  }
+
+  @Override
+  public void writeSnapshot(KeyValue record, Runnable onFinished) {
+    throw new AssertionError("The range of instances is empty");
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tierflow.protocol;
 
+import java.util.regex.Pattern;
+
 /** Limits on which the gateway, the engine and the transport must agree. */
 public final class Limits {
   /** The largest variable document or deployment in one request. */
@@ -35,6 +37,14 @@ public final class Limits {
 
   /** How long the result of a request with a client-supplied id is retained. */
   public static final long IDEMPOTENCY_RETENTION_MILLIS = 3_600_000;
+
+  /** The longest time for which a partition holds a query for events. */
+  public static final long MAX_EVENT_WAIT_MILLIS = 6_000;
+
+  public static final Pattern CONSUMER_NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
+  /** The embedded index. No client's consumer can have this name. */
+  public static final String INDEX_CONSUMER_NAME = "(index)";
 
   private Limits() {}
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ final class RandomSimulation {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
+  private Runnable finalCheck = () -> {};
   private boolean resized;
 
   private RandomSimulation(
@@ -119,6 +121,17 @@ final class RandomSimulation {
         .run(Commands.deployModels(Workload.PROCESS_IDS, ""));
   }
 
+  /** {@code startCheck} runs first, and its result once the workload has ended. */
+  static Summary runSeedWithCheck(
+      long seed,
+      List<FaultType> requiredFaultTypes,
+      BiFunction<SimulatedCluster, Workload, Runnable> startCheck) {
+    RandomSimulation simulation =
+        new RandomSimulation(seed, requiredFaultTypes, CaseType.values(), UnaryOperator.identity());
+    simulation.finalCheck = startCheck.apply(simulation.cluster, simulation.workload);
+    return simulation.run(Commands.deployModels(Workload.PROCESS_IDS, ""));
+  }
+
   private Summary run(ControlRequest deployment) {
     cluster
         .getMachines()
@@ -149,6 +162,7 @@ final class RandomSimulation {
         "convergence",
         new ConvergenceCheck(cluster, brokenNodeIds)::findProblems,
         PROGRESS_TIMEOUT);
+    finalCheck.run();
     if (brokenNodeIds.isEmpty()) {
       ZoneLossCheck.verifyZoneLoss(cluster, random);
     }

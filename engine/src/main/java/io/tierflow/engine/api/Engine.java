@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.function.LongConsumer;
 
@@ -47,6 +48,15 @@ public interface Engine {
    * runs on another thread.
    */
   void findDefinitionKeys(KeyValue record, LongConsumer consumer);
+
+  /** Returns a range that has a record of each running instance of {@code slot}, among others. */
+  KeyRange getInstanceRange(int slot);
+
+  /**
+   * Writes events that repeat the state of the instance to which a {@code record} of that range
+   * belongs, if any. {@code onFinished} runs after the last one, unless the slot is released first.
+   */
+  void writeSnapshot(KeyValue record, Runnable onFinished);
 
   void updateJobDemand(GatewayId gateway, JobDemand demand);
 

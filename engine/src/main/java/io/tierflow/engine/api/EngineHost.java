@@ -1,6 +1,7 @@
 package io.tierflow.engine.api;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.KeyRange;
@@ -110,6 +111,12 @@ public interface EngineHost {
   void sendCommittedJobEvents(GatewayId gateway, List<JobEvent> events);
 
   void sendSlotCommand(int slot, ByteString payload);
+
+  /** Returns the level for an instance that has none. LEVEL_UNSPECIFIED means no events. */
+  Level getHistoryLevel(String processId);
+
+  /** Call it for each written event page, from {@link Transaction#runAfterSuccess}. */
+  void addEventPage(ByteString key, ByteString value);
 
   /** Reports, as an effect, messages that have expired without any process consuming them. */
   void countExpiredMessages(String name, long messageCount);

@@ -1,6 +1,7 @@
 package io.tierflow.engine.codec;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.UnknownFormatException;
@@ -35,6 +36,7 @@ public enum RecordKind {
   START_TIMERS(0x1A),
   TREE_NODE(0x1B),
   DRAINING_KEY(0x1C),
+  EVENT_PAGE(EventPages.RECORD_KIND),
   STEP_QUEUE_PAGE(0x1E),
   // The indexes; see StorageKeys.FIRST_INDEX_KIND.
   THROWN_SIGNAL(0x20),

@@ -52,6 +52,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
       }
     }
     Element process = element.addCalledProcess(called);
+    execution.getEventRecorder().recordActivation(process);
     process.getVariables().setLocal(variables);
     execution.getInterpreter().scheduleElement(process);
   }

@@ -11,6 +11,7 @@ import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.event.UserTask.State;
 import io.tierflow.protocol.schema.BindingTarget;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.protocol.schema.UserTaskView;
@@ -53,6 +54,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             element.getInstance(),
             RecordKind.USER_TASK.createKey(element.getKey()),
             view.toByteString());
+    execution.getEventRecorder().recordUserTask(element, State.CREATED);
   }
 
   /** Returns 0 if the task links no form, or no version matches its binding. */
@@ -71,6 +73,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
   public void releaseRecords(FlowContext execution, Element element) {
     if (element.getDetails().getUserTask()) {
+      execution.getEventRecorder().recordUserTask(element, State.CANCELED);
       execution
           .getListedRecords()
           .deleteRecord(element.getInstance(), RecordKind.USER_TASK.createKey(element.getKey()));

@@ -2,9 +2,11 @@ package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.event.EventRecorder;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Events;
 import io.tierflow.engine.execution.flow.Interpreter;
+import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.execution.job.Jobs;
 import io.tierflow.engine.execution.message.Correlator;
 import io.tierflow.engine.execution.message.PendingCorrelations;
@@ -70,6 +72,7 @@ public final class Execution implements MessageContext {
   private final TransactionExecutor executor;
   private final WorkflowState state;
   private final StepGuard stepGuard;
+  private final EventRecorder eventRecorder;
   private final Interpreter interpreter = new Interpreter(this);
   private final Events events = new Events(this);
   private final Subscriptions subscriptions = new Subscriptions(this);
@@ -85,6 +88,9 @@ public final class Execution implements MessageContext {
     this.stepGuard = stepGuard;
     this.executor = executor;
     this.state = new WorkflowState(transaction, executor.services().definitions());
+    this.eventRecorder =
+        new EventRecorder(state, executor.services().host(), UserTasks::restoreProperties);
+    state.setVariableListener(eventRecorder);
   }
 
   @Override
@@ -120,6 +126,11 @@ public final class Execution implements MessageContext {
   @Override
   public WorkflowState getState() {
     return state;
+  }
+
+  @Override
+  public EventRecorder getEventRecorder() {
+    return eventRecorder;
   }
 
   @Override
@@ -210,6 +221,7 @@ public final class Execution implements MessageContext {
     }
 
     // 5. Writes each changed record once.
+    eventRecorder.writePages();
     state.saveChanges();
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.SlotCommandTimes;
+import io.tierflow.engine.event.EventRecorder;
 import io.tierflow.engine.execution.flow.ListedRecords;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.state.WorkflowState;
@@ -13,6 +14,8 @@ public interface TransactionContext {
   EngineServices getServices();
 
   WorkflowState getState();
+
+  EventRecorder getEventRecorder();
 
   default DueTasks getDueTasks() {
     return new DueTasks(this);

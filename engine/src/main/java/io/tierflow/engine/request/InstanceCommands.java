@@ -20,6 +20,8 @@ import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.protocol.event.Operation;
+import io.tierflow.protocol.event.UserTask;
 import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.CancelInstance;
 import io.tierflow.protocol.schema.CompleteUserTask;
@@ -144,6 +146,7 @@ final class InstanceCommands {
               + process.getInstance().getKey()
               + "' instead");
     }
+    execution.getEventRecorder().recordOperation(process, Operation.Type.CANCELLATION);
     execution.getInterpreter().terminateElement(process);
     return Response.getDefaultInstance();
   }
@@ -187,6 +190,7 @@ final class InstanceCommands {
               + element.getKey()
               + "' has no retries left. Update its retries first");
     }
+    execution.getEventRecorder().recordOperation(element, Operation.Type.INCIDENT_RESOLUTION);
     execution.getIncidents().resolveIncident(element);
     return Response.getDefaultInstance();
   }
@@ -198,6 +202,7 @@ final class InstanceCommands {
         || element.getState() != ElementState.ACTIVE) {
       throw Rejection.createNotFound("complete", "user task", command.getUserTaskKey());
     }
+    execution.getEventRecorder().recordUserTask(element, UserTask.State.COMPLETED);
     execution
         .getListedRecords()
         .deleteRecord(element.getInstance(), RecordKind.USER_TASK.createKey(element.getKey()));

@@ -10,6 +10,7 @@ import io.tierflow.engine.execution.job.LeaseShortening;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.event.Job;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.Response;
@@ -35,6 +36,7 @@ final class JobCommands {
       throw createStateRejection("complete", element);
     }
     execution.getJobs().releaseWorker(command.getJobKey());
+    execution.getEventRecorder().recordJob(element, Job.State.COMPLETED);
     execution
         .getInterpreter()
         .completeElement(element, Records.splitVariables(command.getVariables()));
@@ -53,7 +55,12 @@ final class JobCommands {
       String message =
           command.getErrorMessage().isEmpty() ? "No more retries left." : command.getErrorMessage();
       execution.getJobs().failJob(element, ErrorType.JOB_NO_RETRIES, message);
-    } else if (command.getRetryBackoffMillis() > 0) {
+      return OK;
+    }
+    execution
+        .getEventRecorder()
+        .recordJob(element, Job.State.FAILED, "", command.getErrorMessage());
+    if (command.getRetryBackoffMillis() > 0) {
       execution.getJobs().delayJob(element, command.getRetryBackoffMillis());
     } else {
       execution.getJobs().activateJob(element);
@@ -65,6 +72,10 @@ final class JobCommands {
     Element element = getActiveJob("throw an error for", command.getJobKey());
     List<JsonVariable> variables = Records.splitVariables(command.getVariables());
     execution.getJobs().releaseWorker(command.getJobKey());
+    execution
+        .getEventRecorder()
+        .recordJob(
+            element, Job.State.ERROR_THROWN, command.getErrorCode(), command.getErrorMessage());
     if (!execution.getEvents().throwError(element, command.getErrorCode(), variables)) {
       String message =
           "Expected to throw an error event with the code '%s' with message '%s', but it was not caught"
@@ -93,6 +104,7 @@ final class JobCommands {
     }
     if (command.hasRetries()) {
       element.editDetails().getJobBuilder().setRetries(command.getRetries());
+      execution.getEventRecorder().recordJob(element, Job.State.RETRIES_UPDATED);
     }
     if (command.hasTimeoutMillis()) {
       execution.getJobs().extendLease(element, command.getTimeoutMillis());

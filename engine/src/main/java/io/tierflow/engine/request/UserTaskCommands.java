@@ -12,6 +12,7 @@ import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.VariableSelection;
+import io.tierflow.protocol.event.UserTask;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
@@ -57,6 +58,7 @@ final class UserTaskCommands {
             element.getInstance(),
             RecordKind.USER_TASK.createKey(key),
             task.build().toByteString());
+    execution.getEventRecorder().recordUserTask(element, UserTask.State.CREATED);
     return Response.getDefaultInstance();
   }
 

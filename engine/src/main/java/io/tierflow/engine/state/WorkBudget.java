@@ -118,6 +118,11 @@ public final class WorkBudget {
     repeatableWork += byteCount / WRITTEN_BYTES_PER_UNIT;
   }
 
+  /** Like {@link #chargeBytes}, for bytes that must not count toward the limit of a cycle. */
+  public void chargeUnrepeatableBytes(int byteCount) {
+    meter.addWork(byteCount / WRITTEN_BYTES_PER_UNIT);
+  }
+
   /** Charges for work that another limit bounds, in units of {@link WorkMeter}. */
   public void chargeWork(long units) {
     meter.addWork(units);

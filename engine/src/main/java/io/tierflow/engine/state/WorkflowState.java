@@ -11,6 +11,7 @@ import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.VariableListener;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.Keys;
@@ -32,8 +33,15 @@ public final class WorkflowState extends SlotRecords {
   /** The values of {@link #instances}, over which each step iterates several times. */
   private final List<Instance> loadedInstances = new ArrayList<>(1);
 
+  private @Nullable VariableListener variableListener;
+
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
     super(transaction, cache);
+  }
+
+  /** Applies to the instances that are loaded or created from now on. */
+  public void setVariableListener(VariableListener listener) {
+    variableListener = listener;
   }
 
   /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
@@ -160,6 +168,7 @@ public final class WorkflowState extends SlotRecords {
   private Instance addInstance(Instance instance) {
     instances.put(instance.getKey(), instance);
     loadedInstances.add(instance);
+    instance.setVariableListener(variableListener);
     return instance;
   }
 }

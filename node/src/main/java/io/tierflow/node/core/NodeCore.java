@@ -6,6 +6,8 @@ import io.tierflow.control.ControlPlane;
 import io.tierflow.control.state.Groups;
 import io.tierflow.engine.WorkflowEngine;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.event.EventReaders;
+import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.node.health.HealthMonitor;
 import io.tierflow.node.relay.RelayNetwork;
 import io.tierflow.node.replica.CoreSettings;
@@ -66,6 +68,8 @@ public final class NodeCore implements Network.Listener {
   private final ReplicaLoops replicaLoops;
   private final ControlPlane control;
   private final GatewayCore gateway;
+  private final EventReaders eventReaders;
+  private final SearchCalls searchCalls;
   private final StatusCollector statusCollector;
   private final ClusterHealthTracker clusterHealth;
   private final HealthMonitor healthMonitor;
@@ -106,6 +110,10 @@ public final class NodeCore implements Network.Listener {
             this::onMetadata,
             gateway::updateRouting,
             this::onRecordConfirmed);
+    eventReaders =
+        new EventReaders(
+            context, gateway::getRoutingMetadata, gateway::getLeader, control::submitRequest);
+    searchCalls = new SearchCalls(context, gateway::getRoutingMetadata);
     SnapshotRateLimiter snapshotRate =
         new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
     List<ReplicaLoop> loops = new ArrayList<>();
@@ -148,6 +156,14 @@ public final class NodeCore implements Network.Listener {
 
   public GatewayCore getGateway() {
     return gateway;
+  }
+
+  public EventReaders getEventReaders() {
+    return eventReaders;
+  }
+
+  public SearchCalls getSearchCalls() {
+    return searchCalls;
   }
 
   public ControlPlane getControlPlane() {
@@ -275,6 +291,11 @@ public final class NodeCore implements Network.Listener {
           sendToPartition(envelope.getSlotCommands().getPartitionId(), fromNodeId, envelope);
       case HANDOFF ->
           sendToPartition(envelope.getHandoff().getToPartitionId(), fromNodeId, envelope);
+      case EVENT_QUERY ->
+          sendToPartition(envelope.getEventQuery().getPartitionId(), fromNodeId, envelope);
+      case EVENT_ANSWER -> eventReaders.onAnswer(envelope.getEventAnswer());
+      case SEARCH_QUERY -> searchCalls.onQuery(fromNodeId, envelope.getSearchQuery());
+      case SEARCH_ANSWER -> searchCalls.onAnswer(envelope.getSearchAnswer());
       case RESPONSES -> gateway.onResponses(fromNodeId, envelope);
       case LEADER -> onLeaderHint(envelope.getLeader());
       case SLOT_OWNER ->
@@ -299,6 +320,7 @@ public final class NodeCore implements Network.Listener {
     });
     control.onConnectionReset(nodeId);
     gateway.onConnectionReset(nodeId);
+    searchCalls.onConnectionReset(nodeId);
   }
 
   private void sendToPartition(int partitionId, int fromNodeId, Envelope envelope) {

@@ -7,6 +7,8 @@ import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.partition.commit.EffectBatch;
 import io.tierflow.partition.index.IndexBounds;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotCommand;
@@ -163,6 +165,24 @@ public final class PartitionEngineHost implements EngineHost {
         .pipeline
         .openEffects()
         .addSlotCommand(SlotCommand.newBuilder().setSlot(slot).setPayload(payload).build());
+  }
+
+  @Override
+  public Level getHistoryLevel(String processId) {
+    History history = state.environment.metadata.getHistory();
+    Level level = history.getSettings().getLevel();
+    if (level != Level.LEVEL_UNSPECIFIED) {
+      return history.getSettings().getProcessLevelsOrDefault(processId, level);
+    }
+    // An earlier leader may have seen the history turned on, and has written the snapshots.
+    return history.getSnapshotCheckpoint() < state.counters.eventLog.getWalkCheckpoint()
+        ? Level.INSTANCES
+        : level;
+  }
+
+  @Override
+  public void addEventPage(ByteString key, ByteString value) {
+    state.eventBuffer.addPage(key, value);
   }
 
   @Override

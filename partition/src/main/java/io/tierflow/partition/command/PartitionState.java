@@ -1,6 +1,7 @@
 package io.tierflow.partition.command;
 
 import io.tierflow.partition.commit.CommitPipeline;
+import io.tierflow.partition.commit.EventBuffer;
 import io.tierflow.partition.commit.PartitionClock;
 import io.tierflow.partition.commit.PartitionCounters;
 import io.tierflow.partition.commit.SlotDirectory;
@@ -36,6 +37,7 @@ public final class PartitionState {
   public final CommitPipeline pipeline;
   public final CommandScheduler scheduler;
   public final OpenCalls openCalls = new OpenCalls();
+  public final EventBuffer eventBuffer = new EventBuffer();
 
   /** Callbacks of blocking work check it; those of the session never run after its end. */
   public boolean ended;
@@ -62,6 +64,7 @@ public final class PartitionState {
     isFirstTermAfterLevel1 = header.getFeatureLevel() == 0 && header.getTimeMillis() != 0;
     counters.deploymentSequence = header.getDeploymentSequence();
     counters.deploymentPosition = header.getDeploymentPosition();
+    counters.eventLog = header.getEventLog();
     counters.referenceScanId = header.getReferenceScanId();
     counters.referencedSealedKeys = header.getReferencedSealedKeysList();
     clock =

@@ -5,7 +5,9 @@ import io.tierflow.protocol.CausalContext;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.EventLogHeader;
 import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.UnverifiedDowntime;
 import java.util.List;
 
@@ -31,6 +33,7 @@ public final class PartitionCounters {
   public long referenceScanId;
   public List<Long> referencedSealedKeys = List.of();
   public boolean retainsDefinitions;
+  public EventLogHeader eventLog = EventLogHeader.getDefaultInstance();
 
   /**
    * Every entry carries the header as of its proposal, so no record commits before the level that
@@ -52,8 +55,25 @@ public final class PartitionCounters {
     retainsDefinitions |= header.getRetainsDefinitions();
   }
 
+  /** Makes {@link #eventLog} hold for the acquired {@code slots} too. */
+  public void mergeEventLog(SlotRange slots, EventLogHeader source) {
+    EventLogHeader.Builder merged =
+        eventLog.toBuilder()
+            .setDeletedCheckpoint(
+                Math.max(eventLog.getDeletedCheckpoint(), source.getDeletedCheckpoint()))
+            .setSnapshotCheckpoint(
+                Math.min(eventLog.getSnapshotCheckpoint(), source.getSnapshotCheckpoint()));
+    if (source.getSnapshotCheckpoint() < eventLog.getWalkCheckpoint()) {
+      merged.setWalkSlot(Math.min(eventLog.getWalkSlot(), slots.getStart()));
+    }
+    eventLog = merged.build();
+  }
+
   public PartitionHeader toHeader() {
     PartitionHeader.Builder header = PartitionHeader.newBuilder();
+    if (eventLog.getSerializedSize() > 0) {
+      header.setEventLog(eventLog);
+    }
     if (unverifiedDowntime.getTotalMillis() > 0) {
       header.setUnverifiedDowntime(unverifiedDowntime);
     }

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ public final class SlotDirectory {
   private final BitSet servingSlots = new BitSet(Slots.COUNT);
 
   private final Map<Long, SlotDirectoryRecord.Incoming> incomingByEpoch = new TreeMap<>();
+
+  private Consumer<SlotRange> ownerListener = _ -> {};
 
   public SlotDirectory(int partitionId, SlotDirectoryRecord stored) {
     this.partitionId = partitionId;
@@ -64,6 +67,15 @@ public final class SlotDirectory {
           .setPartitionId(group.getGroupId());
     }
     return initial.build();
+  }
+
+  /** {@code listener} receives the slots of each later {@link #setOwner}. */
+  public void setOwnerListener(Consumer<SlotRange> listener) {
+    ownerListener = listener;
+  }
+
+  public boolean isOwner(int slot) {
+    return ownerBySlot[slot] == partitionId;
   }
 
   public boolean isServing(int slot) {
@@ -140,6 +152,7 @@ public final class SlotDirectory {
     if (ownerId != partitionId) {
       servingSlots.clear(slots.getStart(), slots.getEnd());
     }
+    ownerListener.accept(slots);
   }
 
   public void startServing(SlotRange slots) {

@@ -122,6 +122,7 @@ public final class HandoffTarget {
     }
     chunk.getMutations().getMutationsList().forEach(entry::addMutation);
     if (chunk.hasSourceHeader()) {
+      state.counters.mergeEventLog(chunk.getSlots(), chunk.getSourceHeader().getEventLog());
       acquireSlots(chunk);
       return;
     }

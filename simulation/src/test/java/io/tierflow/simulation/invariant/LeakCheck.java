@@ -58,6 +58,8 @@ public final class LeakCheck {
           .filter(key -> StorageKeys.getSlotOrNamespace(key) < Slots.COUNT)
           // This record belongs to a deployed process, not to an instance.
           .filter(key -> RecordKind.getKind(key) != RecordKind.START_TIMERS)
+          // The control group decides how long these stay. See EventSimulationTest.
+          .filter(key -> RecordKind.getKind(key) != RecordKind.EVENT_PAGE)
           .limit(3)
           .forEach(key -> records.add(RecordKind.getKind(key) + " " + TextFormat.escapeBytes(key)));
     }

@@ -9,6 +9,7 @@ import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.event.Incident;
 import io.tierflow.protocol.schema.IncidentView;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +82,13 @@ public final class Incidents {
             element.getInstance(),
             RecordKind.INCIDENT.createKey(incidentKey),
             record.toByteString());
+    execution.getEventRecorder().recordIncident(element, Incident.State.ACTIVE);
   }
 
   void deleteIncident(Element element) {
     long incidentKey = element.getDetails().getIncidentKey();
     if (incidentKey != 0) {
+      execution.getEventRecorder().recordIncident(element, Incident.State.RESOLVED);
       execution
           .getListedRecords()
           .deleteRecord(element.getInstance(), RecordKind.INCIDENT.createKey(incidentKey));

@@ -71,6 +71,7 @@ public final class Interpreter {
 
   public Element activateElement(Element scope, FlowNode node) {
     Element element = scope.addChild(node);
+    execution.getEventRecorder().recordActivation(element);
     if (resumeStepQueue(scope.getInstance()).countActivation(scope, node)) {
       execution
           .getIncidents()
@@ -376,6 +377,7 @@ public final class Interpreter {
 
   /** Takes the element out of its scope. Only the removal of its descendants may be left. */
   private void endElement(Element element, boolean isCompleted) {
+    execution.getEventRecorder().recordEnd(element, isCompleted);
     if (element.isRoot()) {
       execution.getLifecycle().endInstance(element, isCompleted);
       resumeStepQueue(element.getInstance()).clearEntries();

@@ -55,6 +55,7 @@ final class JoinIncidents {
   private static void raiseIncident(
       FlowContext execution, Element scope, FlowNode gateway, List<FlowNode> awaitedJoins) {
     Element owner = scope.addChild(gateway);
+    execution.getEventRecorder().recordActivation(owner);
     owner.setState(ElementState.ACTIVE);
     scope.editDetails().putDeadlockedJoins(gateway.getIndex(), owner.getKey());
     String message =

@@ -38,6 +38,7 @@ public final class Lifecycle {
     Instance instance = execution.getState().createInstance(definition, placementKey);
 
     Element root = instance.getRoot();
+    execution.getEventRecorder().recordActivation(root);
     root.editDetails().setStartEventIndex(eventIndex).setStartVariables(eventVariables);
     execution.getState().getBudget().chargeBytes(eventVariables.size());
     execution.getInterpreter().scheduleElement(root);

@@ -54,6 +54,7 @@ final class Removals {
       execution.getLifecycle().endInstance(element, false);
       new TimerEntries(execution, element.getInstance()).deleteRetainedEntry();
     }
+    execution.getEventRecorder().recordRemoval(element);
     element.removeElement();
   }
 
@@ -70,6 +71,7 @@ final class Removals {
       if (!element.isRoot()) {
         positions.addFirst(element.getParent());
       }
+      execution.getEventRecorder().recordEnd(element, false);
       removeElement(element);
       return true;
     }

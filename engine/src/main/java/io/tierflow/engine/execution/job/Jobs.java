@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
-import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.JobDefinition;
-import io.tierflow.bpmn.model.JobTask;
-import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.Records;
@@ -27,6 +24,7 @@ import io.tierflow.engine.schema.LeaseRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.event.Job;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.UnverifiedDowntime;
@@ -87,6 +85,7 @@ public final class Jobs {
         .setRetries(retries)
         .setHeadersJson(headersJson);
     execution.getState().getBudget().chargeBytes(headersJson.length());
+    execution.getEventRecorder().recordJob(element, Job.State.CREATED);
     activatable.add(element);
   }
 
@@ -143,6 +142,7 @@ public final class Jobs {
   }
 
   public void failJob(Element element, ErrorType type, String message) {
+    execution.getEventRecorder().recordJob(element, Job.State.FAILED, "", message);
     changeState(element, JobRecord.State.FAILED);
     execution.getIncidents().raiseIncident(element, type, message);
   }
@@ -201,6 +201,7 @@ public final class Jobs {
       lease.setPostponementMillis(lease.getPostponementMillis() + postponementMillis);
       moveLease(element, lease, remainingMillis);
     } else {
+      execution.getEventRecorder().recordJob(element, Job.State.TIMED_OUT);
       // It queues behind the others, or a job that always times out would keep them waiting.
       activateJob(element);
     }
@@ -229,6 +230,7 @@ public final class Jobs {
 
   public void deleteJob(Element element) {
     if (element.getDetails().hasJob()) {
+      execution.getEventRecorder().recordJob(element, Job.State.CANCELED);
       if (element.getDetails().getJob().getState() == JobRecord.State.LEASED) {
         execution
             .getServices()
@@ -320,7 +322,7 @@ public final class Jobs {
 
   private void pushLeasedJob(Element element, JobConsumer consumer) throws StepFailure {
     JobSubscription subscription = consumer.getSubscription();
-    ByteString headers = ByteString.copyFromUtf8(getHeadersJson(element));
+    ByteString headers = ByteString.copyFromUtf8(element.getJobHeadersJson());
     int maxBytes =
         consumer.hasPayloadLimit() ? subscription.getMaxPayloadBytes() : Limits.MAX_RETURNED_BYTES;
     List<JsonVariable> variables =
@@ -442,19 +444,5 @@ public final class Jobs {
 
   private long addDuration(long durationMillis) {
     return execution.getTimeMillis() + Durations.clampMillis(durationMillis);
-  }
-
-  private static String getHeadersJson(Element element) {
-    String evaluated = element.getDetails().getJob().getHeadersJson();
-    if (!evaluated.isEmpty()) {
-      return evaluated;
-    }
-    return switch (element.getNode()) {
-      case JobTask task -> task.getJob().headersJson();
-      case ThrowEvent event
-          when event.getDefinition() instanceof EventDefinition.MessageJob message ->
-          message.job().headersJson();
-      default -> throw new IllegalStateException(element + " has no job definition");
-    };
   }
 }

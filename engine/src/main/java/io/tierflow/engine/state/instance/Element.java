@@ -1,6 +1,9 @@
 package io.tierflow.engine.state.instance;
 
+import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
@@ -125,6 +128,21 @@ public final class Element {
     return variables;
   }
 
+  /** Requires that the element has a job. */
+  public String getJobHeadersJson() {
+    String evaluated = getDetails().getJob().getHeadersJson();
+    if (!evaluated.isEmpty()) {
+      return evaluated;
+    }
+    return switch (getNode()) {
+      case JobTask task -> task.getJob().headersJson();
+      case ThrowEvent event
+          when event.getDefinition() instanceof EventDefinition.MessageJob message ->
+          message.job().headersJson();
+      default -> throw new IllegalStateException(this + " has no job definition");
+    };
+  }
+
   public void addSubscriptionKey(long key) {
     stored.subscriptionKeys =
         Arrays.copyOf(stored.subscriptionKeys, stored.subscriptionKeys.length + 1);
@@ -202,6 +220,16 @@ public final class Element {
   /** Returns the first child, which may have ended. */
   public @Nullable Element findFirstChild() {
     return findLinked(stored.firstChildKey);
+  }
+
+  /** The result may have ended. */
+  public @Nullable Element findNextSibling() {
+    return findLinked(stored.nextKey);
+  }
+
+  /** The result may have ended. */
+  public @Nullable Element findPreviousSibling() {
+    return findLinked(stored.previousKey);
   }
 
   public @Nullable Element findLastLiveChild() {

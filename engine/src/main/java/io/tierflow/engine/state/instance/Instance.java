@@ -84,6 +84,8 @@ public final class Instance {
   /** The aligned block of keys that was prefetched last. */
   private long prefetchedBlockStart;
 
+  private @Nullable VariableListener variableListener;
+
   public Instance(
       SlotRecords state, long key, RecordSection stored, @Nullable Mailbox embeddingMailbox) {
     this.state = state;
@@ -357,6 +359,14 @@ public final class Instance {
   /** Returns whether this transaction created the instance. */
   public boolean isNew() {
     return stored.isEmpty();
+  }
+
+  public void setVariableListener(@Nullable VariableListener listener) {
+    variableListener = listener;
+  }
+
+  @Nullable VariableListener getVariableListener() {
+    return variableListener;
   }
 
   SlotRecords getState() {

@@ -143,6 +143,10 @@ public final class VariableScope implements VariableLookup {
     }
     writtenBytes += value.length;
     isChanged = true;
+    VariableListener listener = element.getInstance().getVariableListener();
+    if (listener != null) {
+      listener.onVariableSet(element, name, value);
+    }
   }
 
   /** Throws LimitExceededException, and sets nothing, if the scope would become too large. */
@@ -156,6 +160,10 @@ public final class VariableScope implements VariableLookup {
   /** Reverts the creation of a variable in this transaction. */
   public void removeLocal(String name) {
     values.putValue(name, null);
+    VariableListener listener = element.getInstance().getVariableListener();
+    if (listener != null) {
+      listener.onVariableReverted(element, name);
+    }
   }
 
   /**

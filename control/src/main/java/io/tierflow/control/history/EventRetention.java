@@ -1,0 +1,141 @@
+package io.tierflow.control.history;
+
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.schema.EventConsumerRecord;
+import io.tierflow.protocol.schema.EventSegment;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.History;
+import io.tierflow.protocol.schema.HistorySettings;
+import io.tierflow.protocol.schema.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides up to which checkpoint the partitions delete their events. It deletes whole segments,
+ * because each deletion visits every slot. The sizes are estimates: they lack what was written
+ * between the last report and a failover.
+ */
+public final class EventRetention {
+  /** A segment is closed at this fraction of either limit. */
+  private static final int SEGMENTS_PER_LIMIT = 6;
+
+  private static final int MAX_SEGMENT_COUNT = 24;
+
+  private final ClusterState state;
+  private final Map<Integer, GroupReport> lastReportByPartition = new HashMap<>();
+  private long unrecordedBytes;
+
+  public EventRetention(ClusterState state) {
+    this.state = state;
+  }
+
+  /**
+   * Gives every consumer a gap, and snapshots of the restored instances. The state's checkpoint
+   * must be at least {@code cutCheckpoint}.
+   */
+  public static void recordRestore(ClusterState state, long sourceClusterId, long cutCheckpoint) {
+    History.Builder history = state.getHeader().getHistory().toBuilder();
+    history.setRestoredCut(
+        Cursor.newBuilder().setClusterId(sourceClusterId).setCheckpoint(cutCheckpoint));
+    state.editHeader().setHistory(restartEvents(state, history));
+  }
+
+  /** Records that running instances may lack events up to now. */
+  static History.Builder restartEvents(ClusterState state, History.Builder history) {
+    long checkpoint = state.getHeader().getCheckpoint();
+    return history
+        .setDeletedCheckpoint(checkpoint)
+        .setRestartCheckpoint(checkpoint)
+        .clearSegments();
+  }
+
+  /** Requires the partition's newest report. */
+  public void addReport(GroupReport report) {
+    GroupReport last = lastReportByPartition.put(report.getGroupId(), report);
+    if (last != null) {
+      unrecordedBytes +=
+          report.getEventBytes() - (last.getTerm() == report.getTerm() ? last.getEventBytes() : 0);
+    }
+  }
+
+  /** Call it in the entry that raises the checkpoint, so that it adds no entry of its own. */
+  public void applyLimits() {
+    History history = state.getHeader().getHistory();
+    HistorySettings settings = history.getSettings();
+    long nowMillis = state.getHeader().getCheckpointTimeMillis();
+    List<EventSegment> segments = new ArrayList<>(history.getSegmentsList());
+    // A time in the future is from a wrong clock, and must not keep its segment.
+    segments.replaceAll(segment ->
+        segment.toBuilder().setTimeMillis(Math.min(segment.getTimeMillis(), nowMillis)).build());
+    updateOpenSegment(segments, settings, nowMillis);
+    boolean isDiskNearlyFull = state.getMembers().stream().anyMatch(Member::getDiskNearlyFull);
+    long maxTimeMillis =
+        isDiskNearlyFull ? Long.MAX_VALUE : nowMillis - settings.getEventRetentionMillis();
+    long maxCheckpoint =
+        history.getConsumersList().stream()
+            .mapToLong(EventConsumerRecord::getRetainedCheckpoint)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long sizeBytes = segments.stream().mapToLong(EventSegment::getSizeBytes).sum();
+    long deletedCheckpoint = history.getDeletedCheckpoint();
+    while (!segments.isEmpty() && segments.getFirst().getEndCheckpoint() != 0) {
+      EventSegment oldest = segments.getFirst();
+      if (sizeBytes <= settings.getEventMaxBytes()
+          && (oldest.getTimeMillis() > maxTimeMillis
+              || oldest.getEndCheckpoint() > maxCheckpoint)) {
+        break;
+      }
+      sizeBytes -= segments.removeFirst().getSizeBytes();
+      deletedCheckpoint = Math.max(deletedCheckpoint, oldest.getEndCheckpoint());
+    }
+    if (segments.size() > MAX_SEGMENT_COUNT) {
+      mergeSmallestSegments(segments);
+    }
+    state
+        .editHeader()
+        .setHistory(
+            history.toBuilder()
+                .setDeletedCheckpoint(deletedCheckpoint)
+                .clearSegments()
+                .addAllSegments(segments));
+  }
+
+  private void updateOpenSegment(
+      List<EventSegment> segments, HistorySettings settings, long nowMillis) {
+    boolean hasOpenSegment = !segments.isEmpty() && segments.getLast().getEndCheckpoint() == 0;
+    if (!hasOpenSegment && unrecordedBytes == 0) {
+      return;
+    }
+    EventSegment.Builder open =
+        hasOpenSegment
+            ? segments.removeLast().toBuilder()
+            : EventSegment.newBuilder().setTimeMillis(nowMillis);
+    open.setSizeBytes(open.getSizeBytes() + unrecordedBytes);
+    unrecordedBytes = 0;
+    if (open.getSizeBytes() >= settings.getEventMaxBytes() / SEGMENTS_PER_LIMIT
+        || nowMillis - open.getTimeMillis()
+            >= settings.getEventRetentionMillis() / SEGMENTS_PER_LIMIT) {
+      open.setEndCheckpoint(state.getHeader().getCheckpoint() - 1).setTimeMillis(nowMillis);
+    }
+    segments.add(open.build());
+  }
+
+  /** Merges two adjacent segments other than the last. */
+  private static void mergeSmallestSegments(List<EventSegment> segments) {
+    int bestIndex = 0;
+    for (int index = 1; index + 2 < segments.size(); index++) {
+      bestIndex =
+          getPairBytes(segments, index) < getPairBytes(segments, bestIndex) ? index : bestIndex;
+    }
+    long sizeBytes = getPairBytes(segments, bestIndex);
+    segments.remove(bestIndex);
+    segments.set(bestIndex, segments.get(bestIndex).toBuilder().setSizeBytes(sizeBytes).build());
+  }
+
+  private static long getPairBytes(List<EventSegment> segments, int index) {
+    return segments.get(index).getSizeBytes() + segments.get(index + 1).getSizeBytes();
+  }
+}

@@ -1,0 +1,184 @@
+package io.tierflow.control.history;
+
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.event.AcknowledgeRequest;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.EventConsumerRecord;
+import io.tierflow.protocol.schema.History;
+import io.tierflow.protocol.schema.HistoryOperation;
+import io.tierflow.protocol.schema.HistorySettings;
+import io.tierflow.protocol.schema.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Changes the settings of the history, the node of its index and the consumers of events. */
+public final class HistoryRules {
+  /** Every version of the metadata carries both lists to every node. */
+  private static final int MAX_CONSUMER_COUNT = 16;
+
+  private static final int MAX_PROCESS_LEVEL_COUNT = 64;
+
+  private static final long MIN_MAX_BYTES = 64 << 10;
+
+  private static final HistorySettings DEFAULT_SETTINGS =
+      HistorySettings.newBuilder()
+          .setLevel(Level.LEVEL_UNSPECIFIED)
+          .setEventRetentionMillis(Duration.ofHours(1).toMillis())
+          .setEventMaxBytes(4L << 30)
+          .setIndexRetentionMillis(Duration.ofDays(7).toMillis())
+          .setIndexMaxBytes(10L << 30)
+          .build();
+
+  private HistoryRules() {}
+
+  /** Gives a new or an upgraded cluster the default settings. The checkpoint must be positive. */
+  public static void initializeHistory(ClusterState state) {
+    if (!state.getHeader().hasHistory()) {
+      setSettings(state, DEFAULT_SETTINGS);
+      planIndexNode(state, _ -> false);
+    }
+  }
+
+  /**
+   * Keeps the index on its node unless that leaves or is dead, because another node has to load it
+   * and lacks the instances that have ended. The highest ids are least likely to have other duties.
+   */
+  public static void planIndexNode(ClusterState state, IntPredicate isNodeDead) {
+    HistorySettings settings = state.getHeader().getHistory().getSettings();
+    Member current = state.findMember(settings.getIndexNodeId());
+    if (settings.hasIndexNodeId()
+        && current != null
+        && current.getIntent() == Member.Intent.SERVE
+        && !isNodeDead.test(current.getNodeId())) {
+      return;
+    }
+    state.getMembers().stream()
+        .filter(member ->
+            member.getIntent() == Member.Intent.SERVE && member.getState() == Member.State.UP)
+        .mapToInt(Member::getNodeId)
+        .max()
+        .ifPresent(
+            nodeId -> setSettings(state, settings.toBuilder().setIndexNodeId(nodeId).build()));
+  }
+
+  public static void executeOperation(
+      ClusterState state, HistoryOperation operation, ControlResponse.Builder response)
+      throws RefusalException {
+    switch (operation.getOperationCase()) {
+      case CONFIGURE -> changeSettings(state, operation.getConfigure());
+      case OPEN_GAP -> response.setGapCheckpoint(openGap(state, operation.getOpenGap()));
+      case ACKNOWLEDGE -> acknowledgeCursor(state, operation.getAcknowledge());
+      case DELETE_CONSUMER -> {
+        int index = findConsumerIndex(state, operation.getDeleteConsumer());
+        requireCondition(index >= 0, "no consumer has the name " + operation.getDeleteConsumer());
+        state.editHeader().getHistoryBuilder().removeConsumers(index);
+      }
+      case OPERATION_NOT_SET -> throw new RefusalException("the request names no known operation");
+    }
+  }
+
+  private static void changeSettings(ClusterState state, HistorySettings change)
+      throws RefusalException {
+    HistorySettings.Builder settings =
+        state.getHeader().getHistory().getSettings().toBuilder().mergeFrom(change);
+    requireCondition(settings.getLevel() != Level.UNRECOGNIZED, "the level is unknown");
+    for (var entry : change.getProcessLevelsMap().entrySet()) {
+      requireCondition(
+          entry.getValue() != Level.UNRECOGNIZED
+              && entry.getKey().length() <= Limits.MAX_NAME_BYTES,
+          "a process has an unknown level, or too long an id");
+      if (entry.getValue() == Level.LEVEL_UNSPECIFIED) {
+        settings.removeProcessLevels(entry.getKey());
+      }
+    }
+    requireCondition(
+        settings.getProcessLevelsCount() <= MAX_PROCESS_LEVEL_COUNT,
+        "at most " + MAX_PROCESS_LEVEL_COUNT + " processes can have a level of their own");
+    requireCondition(
+        settings.getEventRetentionMillis() > 0 && settings.getIndexRetentionMillis() > 0,
+        "a retention must be positive");
+    requireCondition(
+        settings.getEventMaxBytes() >= MIN_MAX_BYTES
+            && (settings.getIndexMaxBytes() == 0 || settings.getIndexMaxBytes() >= MIN_MAX_BYTES),
+        "a size limit must be at least " + MIN_MAX_BYTES + " bytes");
+    Member member = state.findMember(change.getIndexNodeId());
+    requireCondition(
+        !change.hasIndexNodeId() || (member != null && member.getIntent() == Member.Intent.SERVE),
+        "node " + change.getIndexNodeId() + " is not a member, or is being drained");
+    setSettings(state, settings.build());
+    if (settings.getIndexMaxBytes() == 0 || settings.getLevel() == Level.LEVEL_UNSPECIFIED) {
+      int index = findConsumerIndex(state, Limits.INDEX_CONSUMER_NAME);
+      if (index >= 0) {
+        state.editHeader().getHistoryBuilder().removeConsumers(index);
+      }
+    }
+  }
+
+  private static void setSettings(ClusterState state, HistorySettings settings) {
+    History.Builder history = state.getHeader().getHistory().toBuilder();
+    // Without a deployment there is no instance.
+    if (history.getSettings().getLevel() == Level.LEVEL_UNSPECIFIED
+        && settings.getLevel() != Level.LEVEL_UNSPECIFIED
+        && state.getHeader().getDeploymentCount() > 0) {
+      EventRetention.restartEvents(state, history);
+    }
+    state.editHeader().setHistory(history.setSettings(settings));
+  }
+
+  /** The acknowledged cursor stays, because the consumer has not learned of the gap yet. */
+  private static long openGap(ClusterState state, HistoryOperation.OpenGap gap)
+      throws RefusalException {
+    long checkpoint =
+        gap.getSkipsRetainedEvents()
+            ? state.getHeader().getCheckpoint()
+            : state.getHeader().getHistory().getDeletedCheckpoint();
+    editConsumer(state, gap.getConsumer()).setRetainedCheckpoint(checkpoint);
+    History.Builder history = state.editHeader().getHistoryBuilder();
+    history.setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint));
+    return checkpoint;
+  }
+
+  private static void acknowledgeCursor(ClusterState state, AcknowledgeRequest request)
+      throws RefusalException {
+    long checkpoint = request.getCursor().getCheckpoint();
+    requireCondition(
+        request.getCursor().getClusterId() == state.getHeader().getClusterId()
+            && checkpoint >= 0
+            && checkpoint <= state.getHeader().getCheckpoint(),
+        "the cursor is not from this cluster");
+    EventConsumerRecord.Builder consumer = editConsumer(state, request.getConsumer());
+    consumer
+        .setAcknowledgedCheckpoint(Math.max(consumer.getAcknowledgedCheckpoint(), checkpoint))
+        .setRetainedCheckpoint(Math.max(consumer.getRetainedCheckpoint(), checkpoint));
+  }
+
+  private static EventConsumerRecord.Builder editConsumer(ClusterState state, String name)
+      throws RefusalException {
+    int index = findConsumerIndex(state, name);
+    if (index >= 0) {
+      return state.editHeader().getHistoryBuilder().getConsumersBuilder(index);
+    }
+    requireCondition(
+        name.equals(Limits.INDEX_CONSUMER_NAME)
+            || (Limits.CONSUMER_NAME.matcher(name).matches()
+                && state.getHeader().getHistory().getConsumersCount() < MAX_CONSUMER_COUNT),
+        "the name is invalid, or the cluster has %d consumers. Delete one with 'tierflow history delete-consumer'"
+            .formatted(MAX_CONSUMER_COUNT));
+    return state.editHeader().getHistoryBuilder().addConsumersBuilder().setName(name);
+  }
+
+  private static int findConsumerIndex(ClusterState state, String name) {
+    List<EventConsumerRecord> consumers = state.getHeader().getHistory().getConsumersList();
+    return consumers.stream().map(EventConsumerRecord::getName).toList().indexOf(name);
+  }
+
+  private static void requireCondition(boolean condition, String reason) throws RefusalException {
+    if (!condition) {
+      throw new RefusalException(reason);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.tierflow.engine.event;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.JsonScanner;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.json.UnicodeText;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definition;
+import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.JobRecord;
+import io.tierflow.engine.schema.RecordChange;
+import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.event.Element.Action;
+import io.tierflow.protocol.event.Incident;
+import io.tierflow.protocol.event.Instance;
+import io.tierflow.protocol.event.Job;
+import io.tierflow.protocol.event.UserTask;
+import io.tierflow.protocol.event.Variable;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.UserTaskProperties;
+import io.tierflow.protocol.schema.UserTaskView;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Describes entities as events. Every text has a limit, so that an event stays below 1 MiB. */
+final class EventDescriptions {
+  private static final int MAX_TEXT_LENGTH = 10_000;
+  private static final int MAX_COLLECTION_BYTES = 64 << 10;
+  private static final int MAX_VALUE_BYTES = 8_192;
+
+  private final WorkflowState state;
+  private final LegacyUserTasks legacyUserTasks;
+
+  EventDescriptions(WorkflowState state, LegacyUserTasks legacyUserTasks) {
+    this.state = state;
+    this.legacyUserTasks = legacyUserTasks;
+  }
+
+  static String limitText(String text) {
+    return UnicodeText.truncateText(text, MAX_TEXT_LENGTH);
+  }
+
+  static Instance.Builder describeInstance(Element process, Instance.Action action) {
+    InstanceAttributes.Builder attributes = process.getInstance().getAttributes();
+    Definition definition = process.getDefinition();
+    Instance.Builder instance =
+        Instance.newBuilder()
+            .setAction(action)
+            .setLevelValue(attributes.getHistoryLevel())
+            .setStartTimeMillis(process.getDetails().getStartTimeMillis())
+            .setDefinitionVersion(definition.metadata().getVersion())
+            .setProcessName(limitText(definition.process().getName()))
+            .setVersionTag(limitText(definition.process().getVersionTag()))
+            .setBusinessId(attributes.getBusinessId())
+            .addAllTags(attributes.getTagsList());
+    return process.isRoot()
+        ? instance.setCorrelationKey(process.getInstance().getPlacementKey())
+        : instance
+            .setParentInstanceKey(process.getParent().getProcess().getKey())
+            .setParentElementInstanceKey(process.getParent().getKey());
+  }
+
+  static io.tierflow.protocol.event.Element.Builder describeElement(
+      Element element, Action action) {
+    return io.tierflow.protocol.event.Element.newBuilder()
+        .setAction(action)
+        .setKey(element.getKey())
+        .setScopeKey(element.getParent().getKey())
+        .setElementId(limitText(element.getNode().getId()))
+        .setName(limitText(element.getNode().getName()))
+        .setType(element.getNode().getTypeName());
+  }
+
+  static Job.Builder describeJob(
+      Element element, Job.State jobState, String errorCode, String errorMessage) {
+    JobRecord job = element.getDetails().getJob();
+    return Job.newBuilder()
+        .setState(jobState)
+        .setKey(element.getKey())
+        .setElementInstanceKey(element.getKey())
+        .setElementId(limitText(element.getNode().getId()))
+        .setType(job.getType())
+        .setRetries(job.getRetries())
+        .setDeadlineMillis(job.getState() == JobRecord.State.LEASED ? job.getDeadlineMillis() : 0)
+        .setErrorCode(limitText(errorCode))
+        .setErrorMessage(limitText(errorMessage))
+        .putAllCustomHeaders(parseHeaders(ByteString.copyFromUtf8(element.getJobHeadersJson())));
+  }
+
+  Incident.Builder describeIncident(Element element, Incident.State incidentState) {
+    ByteString key = RecordKind.INCIDENT.createKey(element.getDetails().getIncidentKey());
+    IncidentView view =
+        Records.parseRecord(IncidentRecord.parser(), readListedRecord(element, key)).getView();
+    return Incident.newBuilder()
+        .setState(incidentState)
+        .setKey(element.getDetails().getIncidentKey())
+        .setElementInstanceKey(element.getKey())
+        .setElementId(limitText(element.getNode().getId()))
+        .setJobKey(view.getJobKey())
+        .setErrorType(view.getErrorType())
+        .setErrorMessage(view.getErrorMessage())
+        .setCreationTimeMillis(view.getCreationTimeMillis());
+  }
+
+  UserTask.Builder describeUserTask(Element element, UserTask.State taskState) {
+    ByteString key = RecordKind.USER_TASK.createKey(element.getKey());
+    UserTaskView view = Records.parseRecord(UserTaskView.parser(), readListedRecord(element, key));
+    UserTaskProperties properties =
+        view.hasProperties()
+            ? view.getProperties()
+            : requireNonNullElse(
+                legacyUserTasks.restoreProperties(state, element.getInstance(), element.getKey()),
+                view.getProperties());
+    UserTask.Builder task =
+        UserTask.newBuilder()
+            .setState(taskState)
+            .setKey(element.getKey())
+            .setElementInstanceKey(element.getKey())
+            .setElementId(limitText(element.getNode().getId()))
+            .setName(limitText(element.getNode().getName()))
+            .setCreationTimeMillis(view.getCreationTimeMillis())
+            .setAssignee(limitText(properties.getAssignee()))
+            .addAllCandidateGroups(limitTexts(properties.getCandidateGroupsList()))
+            .addAllCandidateUsers(limitTexts(properties.getCandidateUsersList()))
+            .setFormKey(view.getFormKey())
+            .setPriority(properties.getPriority())
+            .setExternalFormReference(limitText(properties.getExternalFormReference()))
+            .putAllCustomHeaders(parseHeaders(properties.getCustomHeaders()));
+    if (properties.hasDueMillis()) {
+      task.setDueTimeMillis(properties.getDueMillis());
+    }
+    if (properties.hasFollowUpMillis()) {
+      task.setFollowUpTimeMillis(properties.getFollowUpMillis());
+    }
+    return task;
+  }
+
+  /** Drops the whitespace between tokens, because filters compare the text. */
+  static Variable.Builder describeVariable(Element scope, String name, byte[] json) {
+    byte[] compact = JsonScanner.decodeCompactly(json, 0, json.length).getBytes(UTF_8);
+    int length = Math.min(compact.length, MAX_VALUE_BYTES);
+    // A continuation byte must not begin the omitted part.
+    while (length < compact.length && (compact[length] & 0xC0) == 0x80) {
+      length--;
+    }
+    return Variable.newBuilder()
+        .setScopeKey(scope.getKey())
+        .setName(name)
+        .setValue(new String(compact, 0, length, UTF_8))
+        .setIsTruncated(length < compact.length);
+  }
+
+  /** An unsettled instance holds its changes of these records. */
+  private ByteString readListedRecord(Element element, ByteString key) {
+    InstanceAttributes.Builder attributes = element.getInstance().getAttributes();
+    for (int index = attributes.getHeldChangesCount() - 1; index >= 0; index--) {
+      RecordChange change = attributes.getHeldChanges(index);
+      if (change.hasValue() && change.getKey().equals(key)) {
+        return change.getValue();
+      }
+    }
+    state.getBudget().chargeRead();
+    return requireNonNullElse(state.getTransaction().get(key), ByteString.EMPTY);
+  }
+
+  private static List<String> limitTexts(List<String> texts) {
+    List<String> kept = new ArrayList<>();
+    int length = 0;
+    for (String text : texts) {
+      length += text.length() + 1;
+      if (length > MAX_COLLECTION_BYTES) {
+        break;
+      }
+      kept.add(text);
+    }
+    return kept;
+  }
+
+  private static Map<String, String> parseHeaders(ByteString json) {
+    Map<String, String> headers = new LinkedHashMap<>();
+    if (json.size() <= MAX_COLLECTION_BYTES) {
+      for (JsonVariable header : Records.splitVariables(json)) {
+        headers.put(
+            header.name(), JsonScanner.decodeString(header.value(), 0, header.value().length));
+      }
+    }
+    return headers;
+  }
+}

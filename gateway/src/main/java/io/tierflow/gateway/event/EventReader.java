@@ -1,0 +1,326 @@
+package io.tierflow.gateway.event;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.Resolved;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.EventAnswer;
+import io.tierflow.protocol.schema.EventConsumerRecord;
+import io.tierflow.protocol.schema.EventProgress;
+import io.tierflow.protocol.schema.EventQuery;
+import io.tierflow.protocol.schema.HistoryOperation;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.protocol.schema.StoredPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of the service Events. It merges the pages of all partitions, follows failovers and
+ * slot moves, and sends no query while its consumer is behind. Confined to its node's main loop.
+ */
+public final class EventReader {
+  /** Of the queries to a partition with events, and of the batches. It sets their sizes. */
+  private static final long INTERVAL_MILLIS = 200;
+
+  private static final long CONTROL_TIMEOUT_MILLIS = 15_000;
+  private static final int MAX_QUEUED_BYTES = 2 << 20;
+  private static final int MIN_ANSWER_BYTES = 64 << 10;
+  private static final long REFRESH_TIMEOUT_MILLIS = 10_000;
+
+  /** Runs on the loop. */
+  public interface Listener {
+    /** Follows {@link #requestBatch}, once per call. */
+    void onBatch(EventBatch batch);
+
+    /** The reader is closed. Unless {@code isPermanent}, another one may succeed. */
+    void onFailure(String cause, boolean isPermanent);
+  }
+
+  private record Refresh(int slot, long minQueryId, long deadlineMillis, Runnable callback) {}
+
+  private final EventReaders readers;
+  private final long readerId;
+  private final String consumer;
+  private final Listener listener;
+  private final Map<Integer, PartitionCursor> cursorByPartition = new TreeMap<>();
+  private final List<Refresh> refreshes = new ArrayList<>();
+  private List<SlotAssignment> slotMap = List.of();
+
+  /** Null while the control group opens a gap. */
+  private @Nullable SlotProgress progress;
+
+  private long startCheckpoint;
+  private @Nullable Gap queuedGap;
+  private List<StoredPage> queuedPages = new ArrayList<>();
+  private List<Runnable> queuedCallbacks = new ArrayList<>();
+  private long queuedBytes;
+  private Resolved resolved = Resolved.getDefaultInstance();
+  private long nextQueryId;
+  private boolean hasProgressed;
+  private boolean isBatchRequested;
+  private boolean isClosed;
+
+  EventReader(EventReaders readers, long readerId, String consumer, Listener listener) {
+    this.readers = readers;
+    this.readerId = readerId;
+    this.consumer = consumer;
+    this.listener = listener;
+  }
+
+  void start(ReadRequest request) {
+    Metadata metadata = readers.metadata.get();
+    Cursor after = request.hasAfter() ? request.getAfter() : findAcknowledgedCursor(metadata);
+    Cursor restoredCut = metadata.getHistory().getRestoredCut();
+    if (!metadata.hasHistory()) {
+      failStream("This node has not heard from the control group yet", false);
+    } else if (after.getClusterId() == 0) {
+      openGap(Gap.newBuilder().setCause(Gap.Cause.NEW_CONSUMER));
+    } else if (after.getClusterId() == metadata.getClusterId()) {
+      startCheckpoint = after.getCheckpoint();
+      progress = new SlotProgress(startCheckpoint);
+    } else if (after.getClusterId() == restoredCut.getClusterId()) {
+      openGap(
+          Gap.newBuilder()
+              .setCause(Gap.Cause.RESTORED)
+              .setRestoredCheckpoint(restoredCut.getCheckpoint()));
+    } else {
+      failStream("The cursor is from a cluster that this one was not restored from", true);
+    }
+    onTick();
+  }
+
+  /** The listener gets the next batch as soon as there is one. */
+  public void requestBatch() {
+    isBatchRequested = true;
+    if (queuedBytes >= Limits.BATCH_BYTES || !queuedCallbacks.isEmpty()) {
+      sendBatch();
+    }
+  }
+
+  /**
+   * Puts {@code callback} in the batch that has the last event which {@code slot} has committed by
+   * now. If the slot's partition is unavailable, it is dropped.
+   */
+  public void refreshSlot(int slot, Runnable callback) {
+    refreshes.add(
+        new Refresh(slot, nextQueryId, getNowMillis() + REFRESH_TIMEOUT_MILLIS, callback));
+    cursorByPartition.forEach((partitionId, cursor) -> {
+      if (cursor.ownedSlots.get(slot)) {
+        sendQuery(partitionId, cursor);
+      }
+    });
+  }
+
+  public void close() {
+    isClosed = true;
+    progress = null;
+    readers.removeReader(readerId);
+  }
+
+  void onAnswer(EventAnswer answer) {
+    PartitionCursor cursor = cursorByPartition.get(answer.getPartitionId());
+    if (progress == null || cursor == null || !cursor.isAnswerPending(answer)) {
+      return;
+    }
+    if (cursor.hasExpired(answer)) {
+      openGap(Gap.newBuilder().setCause(Gap.Cause.EXPIRED));
+      return;
+    }
+    boolean hasMore = cursor.applyAnswer(answer, progress, this::queuePage);
+    hasProgressed = true;
+    refreshes.removeIf(refresh ->
+        answer.hasLiveProgress()
+            && answer.getQueryId() >= refresh.minQueryId()
+            && cursor.isLive(refresh.slot())
+            && queuedCallbacks.add(refresh.callback()));
+    if (isBatchRequested) {
+      requestBatch();
+    }
+    if (hasMore || refreshes.stream().anyMatch(refresh -> cursor.isLive(refresh.slot()))) {
+      sendQuery(answer.getPartitionId(), cursor);
+    }
+  }
+
+  private Cursor findAcknowledgedCursor(Metadata metadata) {
+    return metadata.getHistory().getConsumersList().stream()
+        .filter(record -> record.getName().equals(consumer))
+        .filter(EventConsumerRecord::hasAcknowledgedCheckpoint)
+        .map(record -> createCursor(record.getAcknowledgedCheckpoint()))
+        .findFirst()
+        .orElse(Cursor.getDefaultInstance());
+  }
+
+  private Cursor createCursor(long checkpoint) {
+    return Cursor.newBuilder()
+        .setClusterId(readers.metadata.get().getClusterId())
+        .setCheckpoint(checkpoint)
+        .build();
+  }
+
+  /**
+   * After an expiry, some slots may have been read beyond the oldest retained event. The snapshots
+   * must follow all that the consumer has, so that gap ends at the newest checkpoint.
+   */
+  private void openGap(Gap.Builder gap) {
+    progress = null;
+    HistoryOperation.OpenGap.Builder operation =
+        HistoryOperation.OpenGap.newBuilder()
+            .setConsumer(consumer)
+            .setSkipsRetainedEvents(gap.getCause() == Gap.Cause.EXPIRED);
+    readers.control.submitRequest(
+        ControlRequest.newBuilder()
+            .setHistory(HistoryOperation.newBuilder().setOpenGap(operation))
+            .build(),
+        CONTROL_TIMEOUT_MILLIS,
+        response -> {
+          if (response.getStatus() != ControlResponse.Status.OK) {
+            failStream(
+                response.getErrorMessage(), response.getStatus() == ControlResponse.Status.REFUSED);
+          } else if (!isClosed) {
+            continueAfterGap(gap.setCursor(createCursor(response.getGapCheckpoint())));
+          }
+        });
+  }
+
+  private void continueAfterGap(Gap.Builder gap) {
+    if (queuedGap != null && queuedGap.getCause() == Gap.Cause.RESTORED) {
+      // The consumer must still learn what the restore has undone.
+      gap.setCause(Gap.Cause.RESTORED).setRestoredCheckpoint(queuedGap.getRestoredCheckpoint());
+    }
+    queuedGap = gap.build();
+    queuedPages.clear();
+    queuedBytes = 0;
+    startCheckpoint = gap.getCursor().getCheckpoint();
+    progress = new SlotProgress(startCheckpoint);
+    cursorByPartition.clear();
+    slotMap = List.of();
+    sendQueries();
+  }
+
+  private void failStream(String cause, boolean isPermanent) {
+    if (!isClosed) {
+      close();
+      listener.onFailure(cause, isPermanent);
+    }
+  }
+
+  private void queuePage(StoredPage page) {
+    queuedPages.add(page);
+    queuedBytes += page.getSerializedSize();
+  }
+
+  private void onTick() {
+    if (isClosed) {
+      return;
+    }
+    readers.context.loop().schedule(MILLISECONDS.toNanos(INTERVAL_MILLIS), this::onTick);
+    refreshes.removeIf(refresh -> refresh.deadlineMillis() <= getNowMillis());
+    if (progress != null
+        && startCheckpoint < readers.metadata.get().getHistory().getRestartCheckpoint()) {
+      openGap(Gap.newBuilder().setCause(Gap.Cause.EXPIRED));
+    }
+    if (isBatchRequested) {
+      sendBatch();
+    }
+    sendQueries();
+  }
+
+  private void sendBatch() {
+    Resolved previous = resolved;
+    if (progress != null && hasProgressed) {
+      hasProgressed = false;
+      advanceResolved(progress.computeMinimum());
+    }
+    boolean isResolvedNew = !resolved.equals(previous);
+    if (queuedGap == null && queuedPages.isEmpty() && queuedCallbacks.isEmpty() && !isResolvedNew) {
+      return;
+    }
+    EventBatch batch =
+        new EventBatch(queuedGap, queuedPages, isResolvedNew ? resolved : null, queuedCallbacks);
+    boolean wasFull = queuedBytes >= MAX_QUEUED_BYTES;
+    queuedGap = null;
+    queuedPages = new ArrayList<>();
+    queuedCallbacks = new ArrayList<>();
+    queuedBytes = 0;
+    isBatchRequested = false;
+    listener.onBatch(batch);
+    if (wasFull) {
+      sendQueries();
+    }
+  }
+
+  private void advanceResolved(EventProgress minimum) {
+    if (minimum.getTimeMillis() > 0) {
+      resolved =
+          Resolved.newBuilder()
+              .setCursor(createCursor(minimum.getCheckpoint()))
+              .setTimeMillis(Math.max(resolved.getTimeMillis(), minimum.getTimeMillis()))
+              .setSnapshotCheckpoint(
+                  Math.max(resolved.getSnapshotCheckpoint(), minimum.getSnapshotCheckpoint()))
+              .build();
+    }
+  }
+
+  private void sendQueries() {
+    List<SlotAssignment> recorded = readers.metadata.get().getSlotMapList();
+    if (!recorded.equals(slotMap)) {
+      slotMap = recorded;
+      cursorByPartition.values().forEach(cursor -> cursor.ownedSlots.clear());
+      for (SlotAssignment owner : recorded) {
+        cursorByPartition
+            .computeIfAbsent(owner.getPartitionId(), _ -> new PartitionCursor())
+            .ownedSlots
+            .set(owner.getSlots().getStart(), owner.getSlots().getEnd());
+      }
+      cursorByPartition.values().removeIf(cursor -> cursor.ownedSlots.isEmpty());
+    }
+    cursorByPartition.forEach(this::sendQuery);
+  }
+
+  private void sendQuery(int partitionId, PartitionCursor cursor) {
+    LeaderHint leader = readers.leaders.apply(partitionId);
+    boolean mayWait =
+        refreshes.stream().noneMatch(refresh -> cursor.ownedSlots.get(refresh.slot()));
+    if (progress == null
+        || leader == null
+        || queuedBytes >= MAX_QUEUED_BYTES
+        || !cursor.needsQuery(leader, getNowMillis(), mayWait)) {
+      return;
+    }
+    EventQuery.Builder query =
+        EventQuery.newBuilder()
+            .setPartitionId(partitionId)
+            .setReaderId(readerId)
+            .setQueryId(nextQueryId++)
+            .setMaxBytes(
+                Math.clamp(
+                    MAX_QUEUED_BYTES / cursorByPartition.size(),
+                    MIN_ANSWER_BYTES,
+                    Limits.BATCH_BYTES / 2))
+            .setMayWait(mayWait);
+    readers
+        .context
+        .network()
+        .send(
+            leader.getNodeId(),
+            Envelope.newBuilder()
+                .setEventQuery(cursor.beginQuery(query, leader, getNowMillis(), progress))
+                .build());
+  }
+
+  private long getNowMillis() {
+    return NANOSECONDS.toMillis(readers.context.loop().getMonotonicNanos());
+  }
+}

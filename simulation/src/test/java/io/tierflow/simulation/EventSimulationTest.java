@@ -1,0 +1,180 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.HistoryOperation;
+import io.tierflow.protocol.schema.HistorySettings;
+import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.fault.FaultType;
+import io.tierflow.simulation.invariant.CommittedEvents;
+import io.tierflow.simulation.workload.SimulatedConsumer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Consumers of events, compared with the pages in the partitions' committed entries. */
+@Tag("simulation")
+class EventSimulationTest {
+  private static final long MIN_MAX_BYTES = 64 << 10;
+
+  /**
+   * The history is turned off and on again at a random time, so that running instances lack events.
+   * Reads the system properties simulation.seeds and simulation.threads.
+   */
+  @Test
+  void passesSeeds() {
+    new SeedRunner(seed ->
+        RandomSimulation.runSeedWithCheck(
+            seed,
+            List.of(FaultType.RESIZE),
+            (cluster, workload) -> {
+              RandomGenerator random = cluster.getScheduler().getRandom().split();
+              CommittedEvents committed = new CommittedEvents();
+              cluster.addObserver(committed);
+              HistorySettings.Builder settings =
+                  HistorySettings.newBuilder()
+                      .setLevel(Level.forNumber(random.nextInt(1, 4)))
+                      .setEventRetentionMillis(random.nextBoolean() ? 1 : 3_600_000)
+                      .setEventMaxBytes(random.nextBoolean() ? MIN_MAX_BYTES : 1L << 30);
+              HistorySettings.Builder off =
+                  HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED);
+              workload
+                  .getClient()
+                  .sendControlUntilAnswered(
+                      createChange(random.nextBoolean() ? off : settings).build(),
+                      _ ->
+                          cluster
+                              .getScheduler()
+                              .schedule(
+                                  Duration.ofSeconds(random.nextInt(10)),
+                                  () ->
+                                      workload
+                                          .getClient()
+                                          .sendControlUntilAnswered(
+                                              createChange(settings).build(), _ -> {})));
+              List<SimulatedConsumer> consumers =
+                  List.of(
+                      new SimulatedConsumer(cluster, "early", Duration.ZERO),
+                      new SimulatedConsumer(
+                          cluster, "late", Duration.ofSeconds(random.nextInt(30))));
+              return () -> consumers.forEach(consumer -> consumer.finishAndVerify(committed));
+            }))
+        .runSeeds(
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-12")),
+            Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+  }
+
+  @Test
+  void followsLeaderKillsDuringAResizeWithoutAGap() {
+    Scenario scenario = new Scenario(1, 5, 2);
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    scenario.startLoad(20);
+
+    scenario.startResize(6);
+    for (int partitionId = 1; partitionId <= 2; partitionId++) {
+      var leader = scenario.getLeader(partitionId);
+      leader.stop(Termination.KILL);
+      scenario.runForMillis(2_000);
+      leader.start();
+      scenario.runForMillis(2_000);
+    }
+    scenario.finishAndVerify();
+
+    consumer.finishAndVerify(committed);
+    assertThat(consumer.getGaps()).map(Gap::getCause).containsOnly(Gap.Cause.NEW_CONSUMER);
+    assertThat(consumer.getPageCount()).isGreaterThan(100);
+  }
+
+  @Test
+  void consumerThatStaysAwayFillsNoDiskAndLearnsOfItsGap() {
+    Scenario scenario = new Scenario(2, 3, 2);
+    CommittedEvents committed =
+        observeEvents(scenario, HistorySettings.newBuilder().setEventMaxBytes(MIN_MAX_BYTES));
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    scenario.runForMillis(10_000);
+    consumer.setPaused(true);
+    scenario.startLoad(20).runForMillis(30_000);
+
+    consumer.setPaused(false);
+    scenario.runForMillis(20_000);
+    scenario.finishAndVerify();
+
+    consumer.finishAndVerify(committed);
+    assertThat(consumer.getGaps()).map(Gap::getCause).contains(Gap.Cause.EXPIRED);
+    assertThat(committed.getSizeBytes()).isGreaterThan(8 * MIN_MAX_BYTES);
+    scenario.cluster.waitUntil(
+        "the size limit", () -> getStoredBytes(scenario) <= 2 * MIN_MAX_BYTES, Scenario.TIMEOUT);
+  }
+
+  @Test
+  void retainsUnreadEventsBeyondTheirRetention() {
+    Scenario scenario = new Scenario(3, 3, 2);
+    CommittedEvents committed =
+        observeEvents(scenario, HistorySettings.newBuilder().setEventRetentionMillis(1));
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    scenario.runForMillis(10_000);
+    consumer.setPaused(true);
+    scenario.startLoad(10).finishAndVerify();
+    scenario.runForMillis(60_000);
+
+    consumer.setPaused(false);
+    consumer.finishAndVerify(committed);
+
+    assertThat(consumer.getGaps()).map(Gap::getCause).containsOnly(Gap.Cause.NEW_CONSUMER);
+    assertThat(consumer.getPageCount()).isPositive();
+    scenario.cluster.waitUntil(
+        "the deletion", () -> getStoredBytes(scenario) == 0, Scenario.TIMEOUT);
+  }
+
+  @Test
+  void idlePartitionAnswersOncePerCheckpoint() {
+    Scenario scenario = new Scenario(4, 3, 8);
+    observeEvents(scenario, HistorySettings.newBuilder());
+    new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO).disableRestarts();
+    scenario.runForMillis(20_000);
+    AtomicInteger messageCount = new AtomicInteger();
+    scenario.dropMessages(envelope -> {
+      messageCount.addAndGet(envelope.hasEventQuery() || envelope.hasEventAnswer() ? 1 : 0);
+      return false;
+    });
+
+    scenario.runForMillis(50_000);
+
+    assertThat(messageCount.get()).isBetween(1, 8 * 2 * 11);
+  }
+
+  private static CommittedEvents observeEvents(Scenario scenario, HistorySettings.Builder change) {
+    CommittedEvents committed = new CommittedEvents();
+    scenario.cluster.addObserver(committed);
+    scenario.submitOperation(createChange(change.setLevel(Level.ELEMENTS)));
+    scenario.runForMillis(6_000);
+    return committed;
+  }
+
+  private static ControlRequest.Builder createChange(HistorySettings.Builder settings) {
+    return ControlRequest.newBuilder()
+        .setHistory(HistoryOperation.newBuilder().setConfigure(settings));
+  }
+
+  /** Of a machine that has a replica of every partition. */
+  private static long getStoredBytes(Scenario scenario) {
+    return KeyValue.sumSizeBytes(
+        scenario.cluster.getMachine(0).getDisk().getState().getStores().entrySet().stream()
+            .filter(store -> store.getKey() != Scenario.CONTROL_GROUP_ID)
+            .flatMap(store -> store.getValue().getRecords().stream())
+            .filter(record -> StorageKeys.getSlotOrNamespace(record.key()) < Slots.COUNT)
+            .filter(record -> RecordKind.EVENT_PAGE.isKindOf(record.key()))
+            .toList());
+  }
+}
