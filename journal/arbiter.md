@@ -1,43 +1,93 @@
-# The control group as an arbiter (designed, not built)
+# The control group as an arbiter
 
 ## Problem
 
-C is demoted, B is lost, and C returns. A and C are a majority, and A has every commit, but the group waits for `continue-without`. That command lets A campaign among all members.
+C is demoted, B is lost, and C returns. A and C are a majority, and A has every commit, but the group waited for [`continue-without`](continue-without.md). That command lets A campaign among all members.
 Doing so automatically is unsafe: A and C commit, A is rolled back, and A and the returning B admit each other under the old configuration. Someone must remember that the campaign was permitted.
 
-## Rules
+## Design
 
-A grant is a row of the control group's record: the group, a version of its configuration, and one holder.
+Elections among all members are plain Raft as long as no disk loses data, so any number of candidates may hold them. Only admission has to know that they were possible.
+The record of a partition therefore has one number, `takeover_term`, which only grows. **Up to that term, a candidate may count demoted replicas. A replica that starts without its token asks them too, unless it knows a commit of that term or a later one.**
+The read costs nothing: each process already confirms its metadata once with a control quorum, and it can have forgotten only what preceded its start.
 
-| Rule | Option of the model | Without it |
+| Rule | Patch (`arbiter-...`) | Without it | Model |
+| --- | --- | --- | --- |
+| A takeover needs a grant for its term | `grant` | A restored survivor and the lost voter form a second group | As the next |
+| Admission asks all members unless the record excludes a takeover | `admission` | Two leaders in one term | 12 steps |
+| That record is confirmed after the start | `current-record` | The old disk has an old record | By construction |
+| Only a *committed* entry of the granted term excludes it | `commit-term` | C holds the takeover's configuration, B leads a later term without a commit, and C then wins with A and overwrites it | COMMITTERM |
+| A demoted replica is admitted by witnesses: voters in every quorum | `witness-quorums` | The other voters have promoted it | WQ |
+| A witness is admitted and has caught up | `current-witness` | Of five, the witness is the second old disk | CW |
+| Witnesses count only if the record excludes a takeover | `witness-record` | C votes in A's takeover, is rolled back, and votes in B's | 6 steps |
+| They do not count once a promotion's joint configuration is known | `unfinished-promotion` | The final one commits on the leader and C alone | 12 steps |
+| Voters drop the token of a demoted replica | `token-revocation` | C moves, is admitted by A alone, and returns to its old token, for which B vouches | 15 steps |
+| The first demotion decides whether a configuration is arbitrated | `inherited` | A takeover starts from an uncommitted second demotion, which the restored voter and one more old disk forget | Not found in 500,000 walks; argued |
+
+These rules concern only availability:
+
+| Rule | Patch | Without it |
 | --- | --- | --- |
-| 1. A voter that may campaign, and whose latest configuration is committed, simple and has demoted members, requests the grant by compare-and-set. A version has one holder, and no older version gets one | `exclusive_grant` | Two leaders in one term |
-| 2. The holder campaigns among all members, and appends that configuration first, as after `continue-without` | | |
-| 3. A replica that starts without a token needs all members' answers, or a linearizable read of the record that shows no grant for its committed configuration or a later one. A grant is thus an announcement of all members | `restart_asks_arbiter` | Two leaders in one term |
-| 4. A demoted replica is also admitted by that read and by witnesses: voters that may campaign, are at its committed configuration, and intersect every quorum | `current_witnesses`, `witnesses_block_quorum` | Not found, in 40,000 walks each; both follow from the argument, and stay |
-| 5. If the configuration has a grant, its holder must be a witness | `holder_is_witness` | A lost entry: the holder commits with C, and C is rolled back and asks only the other voter |
-| 6. A demoted replica in the holder's configuration votes for it even with a longer log | `demoted_log_ignored` | No leader, if the lost leader's last entry reached only the demoted replica |
+| A demoted replica campaigns too | `demoted-campaigns` | No leader, if the lost leader's last entry reached only that replica |
+| A grant is requested only with new pre-votes of a majority | `pre-votes` | B reboots while C is down, A requests a grant, and B then waits for C: the outage that demotion exists to remove |
+| A leader below the granted term enters it, and campaigns again | `unused-grant` | An unused grant makes every later reboot wait for C |
+| A leader resigns if only a stalled voter keeps it in office, and that voter refuses pre-votes | `stalled-voter`, `stalled-pre-vote` | No promotion commits, and no takeover starts |
 
-My first draft had no rule 4, and so required the lost voter's answer to admit the returning replica, which is the usual case. Rule 4 is what makes the grant exclusive: without it, plain Raft would permit several holders.
+## Options
 
-## Results
-
-[`models/demotion.cpp`](models/demotion.cpp) with `arbiter=1` has terms, joint configurations, rollbacks and wipes. `models/demotion.sh arbiter-removals arbiter` runs the cases.
-
-| Search | Result |
+| Option | Verdict |
 | --- | --- |
-| Three replicas, exhaustive: 2 terms, 2 rollbacks, 1 change; 2 terms, 1 rollback, 1 write (admission as one action) | Safe: 19,470,848; 886,650 states |
-| Three replicas, exhaustive, with availability: 1 term, 1 rollback, 1 restart | Safe and available: 10,654,149 states |
-| Three replicas, and five with one and two demoted: a million walks each | Safe |
-| The same with availability | **An open wait**, after 1,705 to 6,094 walks |
+| A grant for a configuration, with one holder, by compare-and-set | The first design; safe in a model without the token. It covered only committed, simple configurations, but a returning zone usually meets a leader that appends an announcement which never commits. It needed a rule by which C ignores its longer log, and had an open wait |
+| The same with a set of holders, or none | Without holders it is a watermark over configurations. An uncommitted one of a later epoch then stays above all that commit |
+| **A grant for a term** | Chosen. Terms are already totally ordered, any election passes an unused grant, and joint or uncommitted configurations need no case |
+| Every partition is arbitrated, with no flag | On three or four nodes, reboots would depend on the control group for no gain |
 
-In the two such waits that I read, the demoted replica was admitted while it was announced, received no entry, and holds a log position of the lost voter as its minimum. Rule 6 does not apply, because it knows an older configuration.
-Letting a refreshed answer update the committed configuration should end that; it was not tried.
+A configuration is arbitrated if the cluster has five members and the demoted node is *recorded as down*. That shows that the control group has outlived the failure, and it needs no new timeout:
+the demotion follows the record, after 1.25 s (a reset) or 3 s (silence), instead of 9 s. A planned stop keeps the 9 s, so that a cluster that is stopped node by node starts with any majority.
 
-## Not modelled, and needed
+**The price.** While such a demotion lasts, a reboot needs a control quorum or the demoted replica. And between the early demotion and the ninth second, "C fails, B is lost, A and C restart with their tokens" now needs a confirmation:
+a demoted replica vouches for no token. Before, that window had the opposite wait, "C fails and B reboots", which takes one fault less.
+Recording each token in the control group would close it, at the cost of a write before each admission. That was not modelled.
 
-- **The token.** A replica with a valid token skips rule 3. Check that against a grant that its disk's other process has used.
-- **An unused grant.** If the lost voter returns first, the version keeps its holder. A leader that sees a grant for its configuration should append a new step.
-- **Which groups.** Rule 3 makes a reboot beside a demoted replica depend on the control quorum. Store a flag in the demoting configuration, so that it applies only from five nodes. Only those groups may demote earlier.
-- **The control group has no arbiter.** In `zone-loss-after-cut`, it has demoted the zone that returns, and stops with the partitions, so no grant can be recorded. The arbiter alone does not fix that scenario.
-  A control group that never demotes would, now that the token covers restarts, but a survivor's reboot during a zone's outage would again stop it. That choice is open.
+## The control group cannot have both
+
+`zone-loss-after-cut` still needs a command. Zones a, b and c hold two, two and one of the control replicas, and a is demoted.
+
+| History | Required |
+| --- | --- |
+| 1. Zone a stays down, and all machines of b and c reboot | They serve: that is the purpose of demotion, and a promise |
+| 2. Zone b is lost and a returns. Zones a and c take over and commit. Then a fails, c is restored from snapshots, and b boots | They wait: one replica of five has an old disk, and only a has the commits |
+
+In both, b and c have the same disks, no tokens, and the same messages. So a system that serves in 1 must not take over in 2. The argument holds for any record that is kept in those zones, and so for each partition too:
+the control group's choice is the cluster's. It also covers "two of five demoted, a third lost" where the five are the control group's.
+
+| Choice | `zone-loss-after-cut` | A reboot during a zone's outage | Its command |
+| --- | --- | --- | --- |
+| **The control group demotes** | A command, if the cut has lasted 9 s | Serves | `continue-without`, which is safe even if it is false |
+| It never demotes | Serves | A command, if the machine has a control replica. Its partitions wait too | `cluster confirm --disks`, which loses data if it is false |
+| It demotes, and a node outside it witnesses takeovers in memory | Serves | A command, if that node is down or has rebooted too | The same |
+
+The first was kept. A zone's outage lasts hours, and a pod that is rescheduled in it has no token. The others break a promise to save the safer command in the rarer case. Neither was built.
+
+Nor does the arbiter help "C is demoted, B is wiped, A restarts" [on three nodes](freshness-token.md#a-wiped-partner): it is the control group that waits.
+Its twin survives any rule about replacing B, since C can be replaced first and then return unchanged.
+
+## The models
+
+Both have the rules as the option `arbiter`. [`models/freshness-token.cpp`](models/freshness-token.cpp) adds tokens, moves and replacements; [`models/demotion.cpp`](models/demotion.cpp) has delayed messages, wipes and availability.
+`freshness-token.sh arbiter arbiter-removals` and `demotion.sh arbiter arbiter-removals` run the cases.
+
+RESULTS
+
+Not modelled: the stalled voter, the leader's reaction to an unused grant, snapshots, and `continue-without` in an arbitrated configuration.
+The availability check excludes a replica whose admission reported a longer log of the lost voter. That wait follows any admission, and ends when a survivor has the entry.
+
+### Wrong guesses
+
+- I first let any entry of the granted term exclude a takeover, since a log with it has that leader's configuration. That ignores an *earlier* takeover's configuration, which can still win.
+- I first reused the admission of `continue-without`, which accepts a replica that is demoted in either set of a joint configuration. That is safe only with the operator's statement about disks.
+- The earlier design made the grant exclusive because a demoted replica is admitted without the lost voter. It is enough that no grant precedes that replica's start.
+
+## Tests
+
+`ArbiterTest` fails under each patch. `TakeoverTest` runs five processes. The simulator's operator no longer runs `continue-without` for an arbitrated group, so each random run requires the takeover.

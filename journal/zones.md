@@ -43,4 +43,4 @@ Its power loss used to kill only the process, which the freshness token survives
 | --- | --- | --- |
 | `power-loss-without-node`, `power-loss-without-zone` | 2: `status` named the time only after the disks | 1: it names both at once |
 | `zone-loss-during-reboot` | 3: a needless confirmation of a demoted replica, and one per lost node | 1: `continue-without` takes a list |
-| `zone-loss-after-cut` | 2 | 1, where none should be needed. It waits for [the arbiter](arbiter.md) |
+| `zone-loss-after-cut` | 2 | 1, where none should be needed. [The arbiter cannot remove it](arbiter.md#the-control-group-cannot-have-both) |

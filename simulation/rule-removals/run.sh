@@ -50,7 +50,7 @@ run_tests() {
 run_simulator() {
   local status=0
   run_tests "$1" scenarios --select-package=io.tierflow.simulation \
-    --include-classname='.*\.(Checkpoint|Cleanup|ClusterInit|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' ||
+    --include-classname='.*\.(Arbiter|Checkpoint|Cleanup|ClusterInit|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' ||
     status=1
   run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest || status=1
   return $status

@@ -37,6 +37,7 @@ public final class ControlPlane {
   private final AddressCheck addressCheck;
   private final HeartbeatSender heartbeats;
   private final CallClient calls;
+  private final Arbiter arbiter;
   private final DeploymentSender deploymentSender;
   private final HistoryFilter historyFilter;
   private final MetadataFreshnessCheck metadataFreshnessCheck;
@@ -80,6 +81,7 @@ public final class ControlPlane {
     addressCheck = new AddressCheck(channel, bootstrap, settings, localMember);
     heartbeats = new HeartbeatSender(channel, copy, localMember);
     calls = new CallClient(channel, copy, heartbeats);
+    arbiter = new Arbiter(calls);
     deploymentSender = new DeploymentSender(channel, this::getDeploymentSource);
     historyFilter = new HistoryFilter(channel, copy, bootstrap);
     metadataFreshnessCheck =
@@ -232,6 +234,10 @@ public final class ControlPlane {
 
   public void withdrawReport(int groupId) {
     heartbeats.removeReport(groupId);
+  }
+
+  public Arbiter getArbiter() {
+    return arbiter;
   }
 
   /** Applies the request at most once. {@code callback} runs once, on the loop, after this call. */

@@ -78,6 +78,7 @@ final class RequestExecutor {
         case RAISE_FEATURE_LEVEL ->
             FeatureLevelRules.raiseLevel(state, request.getRaiseFeatureLevel());
         case HISTORY -> HistoryRules.executeOperation(state, request.getHistory(), response);
+        case GRANT_TAKEOVER -> Arbiter.grantTakeover(state, request.getGrantTakeover());
         case GET_STATUS -> response.setControlStatus(status.createStatus());
         case OPERATION_NOT_SET ->
             throw new RefusalException("the request names no known operation");

@@ -1,5 +1,6 @@
 package io.tierflow.simulation;
 
+import static io.tierflow.simulation.RaftFilters.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
@@ -15,9 +16,7 @@ import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.workload.Commands;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,8 +32,8 @@ class FreshnessTokenTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;
 
-  private final List<SimulatedNetwork.Filter> filters = new ArrayList<>();
   private Scenario scenario;
+  private RaftFilters filters;
   private Machine nodeA;
   private Machine nodeB;
   private Machine nodeC;
@@ -44,6 +43,7 @@ class FreshnessTokenTest {
     scenario =
         new Scenario(
             1, ClusterSettings.createDefault(replicaCount, 1).withReplicationFactor(replicaCount));
+    filters = new RaftFilters(scenario.network);
     nodeA = scenario.getLeader(PARTITION_ID);
     nodeB = scenario.getFollowers(PARTITION_ID).get(0);
     nodeC = scenario.getFollowers(PARTITION_ID).get(1);
@@ -227,11 +227,11 @@ class FreshnessTokenTest {
   void tokenCountsOnlyAfterTheCatchUp() {
     startCluster(3);
     MachineDisk backup = nodeB.getDisk().createCopy();
-    dropMessagesTo(nodeC, RaftMessage::hasAppend);
+    filters.dropMessagesTo(nodeC, RaftMessage::hasAppend);
 
     verifyWriteSurvives(() -> {
       nodeB.getDisk().restoreFrom(backup);
-      dropMessagesTo(nodeB, RaftMessage::hasAppend);
+      filters.dropMessagesTo(nodeB, RaftMessage::hasAppend);
       scenario.network.healLinks();
       Stream.of(nodeA, nodeB).forEach(Machine::start);
       scenario.runForMillis(3_000);
@@ -246,7 +246,7 @@ class FreshnessTokenTest {
     scenario.isolateMachine(nodeC);
     scenario.runForMillis(DEMOTION_MILLIS);
     MachineDisk snapshot = moveNode(nodeB);
-    dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
+    filters.dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
     scenario.network.healLinks();
     scenario.waitForConvergence();
 
@@ -256,19 +256,20 @@ class FreshnessTokenTest {
   @Test
   void voterThatHasMissedItsDemotionDoesNotVouch() {
     startCluster(3);
-    dropMessagesTo(nodeC, _ -> true);
+    filters.dropMessagesTo(nodeC, _ -> true);
     scenario.runForMillis(DEMOTION_MILLIS);
     MachineDisk snapshot = moveNode(nodeB);
     // C responds, and is promoted, but gets no entry.
-    removeFilters();
-    dropMessagesTo(nodeC, message -> !message.hasHeartbeat() && !isProbe(message));
+    filters.removeFilters();
+    filters.dropMessagesTo(nodeC, message -> !message.hasHeartbeat() && !isProbe(message));
     scenario.runForMillis(3_000);
     assertThat(nodeB.getNode().findReplica(PARTITION_ID).voters()).hasSize(3);
     nodeB.stop(Termination.KILL);
     returnNode(nodeB, snapshot);
-    removeFilters();
-    dropMessagesTo(nodeC, message -> message.hasAppend() || message.hasSnapshotChunk());
-    dropMessagesTo(nodeB, message -> message.hasAdmissionAnswer() && isFrom(nodeA, message));
+    filters.removeFilters();
+    filters.dropMessagesTo(nodeC, message -> message.hasAppend() || message.hasSnapshotChunk());
+    filters.dropMessagesTo(
+        nodeB, message -> message.hasAdmissionAnswer() && isFrom(nodeA, message));
 
     nodeB.start();
     scenario.runForMillis(3_000);
@@ -281,8 +282,9 @@ class FreshnessTokenTest {
   void replacedVoterDoesNotFormAQuorumOfVouchers() {
     startClusterWithSpareNode();
     MachineDisk backup = nodeB.getDisk().createCopy();
-    dropMessagesTo(nodeB, message -> message.getGroupId() == PARTITION_ID && message.hasAppend());
-    dropMessagesTo(
+    filters.dropMessagesTo(
+        nodeB, message -> message.getGroupId() == PARTITION_ID && message.hasAppend());
+    filters.dropMessagesTo(
         nodeC,
         message ->
             message.getGroupId() == PARTITION_ID
@@ -312,7 +314,7 @@ class FreshnessTokenTest {
     MachineDisk snapshot = moveNode(nodeB);
     nodeC.stop(Termination.KILL);
     nodeC.getDisk().restoreFrom(backup);
-    dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
+    filters.dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
     nodeC.start();
     scenario.waitForConvergence();
 
@@ -323,13 +325,13 @@ class FreshnessTokenTest {
   @Test
   void voterLearnsOfTheRevocationsThatItMadeOnAnotherMachine() {
     startCluster(3);
-    dropMessagesTo(nodeA, message -> isFrom(nodeC, message) && hasSendersToken(message));
+    filters.dropMessagesTo(nodeA, message -> isFrom(nodeC, message) && hasSendersToken(message));
     MachineDisk snapshotOfC = moveNode(nodeC);
     MachineDisk snapshotOfB = moveNode(nodeB);
     nodeC.stop(Termination.KILL);
     returnNode(nodeC, snapshotOfC);
-    removeFilters();
-    dropMessagesTo(nodeC, message -> isFrom(nodeB, message));
+    filters.removeFilters();
+    filters.dropMessagesTo(nodeC, message -> isFrom(nodeB, message));
     nodeC.start();
     scenario.runForMillis(2_000);
     assertThat(nodeC.getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
@@ -390,14 +392,14 @@ class FreshnessTokenTest {
   @Test
   void diskThatReturnsToItsOldTokenIsNotTrustedBesideAReplacedAndWipedPartner() {
     startClusterWithSpareNode();
-    dropMessagesTo(nodeC, message -> message.getGroupId() == PARTITION_ID);
+    filters.dropMessagesTo(nodeC, message -> message.getGroupId() == PARTITION_ID);
     scenario.runForMillis(DEMOTION_MILLIS);
     MachineDisk snapshot = moveNode(nodeA);
     replaceReplica(nodeB);
     scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
     nodeB.getDisk().wipe();
     returnNode(nodeA, snapshot);
-    removeFilters();
+    filters.removeFilters();
 
     Stream.of(nodeA, nodeB, nodeC).forEach(Machine::start);
     scenario.runForMillis(10_000);
@@ -408,6 +410,7 @@ class FreshnessTokenTest {
   /** C gets no further metadata. */
   private void startClusterWithSpareNode() {
     scenario = new Scenario(1, 4, 1);
+    filters = new RaftFilters(scenario.network);
     nodeA = scenario.getLeader(PARTITION_ID);
     nodeB = scenario.getFollowers(PARTITION_ID).getLast();
     nodeC = scenario.getFollowers(PARTITION_ID).getFirst();
@@ -446,7 +449,7 @@ class FreshnessTokenTest {
     boolean isAcknowledged = results.stream().anyMatch(result -> result.outcome() == Outcome.OK);
     Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
     fault.run();
-    removeFilters();
+    filters.removeFilters();
     scenario.network.healLinks();
     nodeB.start();
     scenario.runForMillis(5_000);
@@ -479,28 +482,6 @@ class FreshnessTokenTest {
   private static void returnNode(Machine machine, MachineDisk snapshot) {
     machine.getDisk().restoreFrom(snapshot);
     machine.getDisk().returnToMachine(snapshot);
-  }
-
-  private void dropMessagesTo(Machine receiver, Predicate<RaftMessage> condition) {
-    SimulatedNetwork.Filter filter =
-        (_, to, envelope) ->
-            to == receiver.getNodeId()
-                    && (envelope.hasRaft()
-                        ? condition.test(envelope.getRaft())
-                        : envelope.getHeartbeat().getMessagesList().stream().anyMatch(condition))
-                ? SimulatedNetwork.Filter.DROP
-                : SimulatedNetwork.Filter.PASS;
-    scenario.network.addFilter(filter);
-    filters.add(filter);
-  }
-
-  private void removeFilters() {
-    filters.forEach(scenario.network::removeFilter);
-    filters.clear();
-  }
-
-  private static boolean isFrom(Machine sender, RaftMessage message) {
-    return message.getSender().getNodeId() == sender.getNodeId();
   }
 
   private static boolean isProbe(RaftMessage message) {

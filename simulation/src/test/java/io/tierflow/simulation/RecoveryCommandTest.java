@@ -17,7 +17,6 @@ import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -288,7 +287,7 @@ class RecoveryCommandTest {
     machines.get(failedIndex).stop(Termination.KILL);
     scenario.runForMillis(5);
 
-    stopGracefully(restarted);
+    scenario.stopGracefully(restarted);
     restarted.start();
 
     scenario.runForMillis(3_000);
@@ -306,7 +305,7 @@ class RecoveryCommandTest {
     machines.get(failedIndex).getNode().process().setPaused(true);
     scenario.runForMillis(30);
 
-    stopGracefully(restarted);
+    scenario.stopGracefully(restarted);
     restarted.start();
     scenario.runForMillis(3_000);
 
@@ -316,7 +315,7 @@ class RecoveryCommandTest {
 
   @Test
   void preferredLeaderDoesNotReturnWhileAPlannedStopAwaitsADemotion() {
-    stopGracefully(nodeA);
+    scenario.stopGracefully(nodeA);
     nodeA.start();
     scenario.runForMillis(1_000);
     int failedIndex = scenario.getLeader(PARTITION_ID).equals(nodeB) ? 2 : 1;
@@ -326,7 +325,7 @@ class RecoveryCommandTest {
 
   @Test
   void plannedStopOfAReplacedReplicaDoesNotAffectLaterStops() {
-    stopGracefully(nodeC);
+    scenario.stopGracefully(nodeC);
     nodeC.getDisk().wipe();
     nodeC.start();
     scenario.runForMillis(DEMOTION_MILLIS);
@@ -368,7 +367,7 @@ class RecoveryCommandTest {
                 : SimulatedNetwork.Filter.PASS;
     scenario.network.addFilter(filter);
     scenario.runForMillis(DEMOTION_MILLIS);
-    stopGracefully(nodeB);
+    scenario.stopGracefully(nodeB);
     nodeB.start();
     scenario.runForMillis(8_000);
     scenario.network.removeFilter(filter);
@@ -384,7 +383,7 @@ class RecoveryCommandTest {
     paused.process().setPaused(true);
     scenario.scheduler.schedule(Duration.ofSeconds(3), () -> paused.process().setPaused(false));
     scenario.runForMillis(1_000);
-    stopGracefully(machines.get(stoppedIndex));
+    scenario.stopGracefully(machines.get(stoppedIndex));
     scenario.runForMillis(5_000);
 
     scenario.writeRegister(machines.get(pausedIndex), registerKey, 1);
@@ -394,7 +393,7 @@ class RecoveryCommandTest {
   @Test
   void plannedStopOfAllNodesDemotesNone() {
     for (Machine machine : List.of(nodeC, nodeB)) {
-      stopGracefully(machine);
+      scenario.stopGracefully(machine);
       scenario.runForMillis(2_000);
     }
 
@@ -524,14 +523,5 @@ class RecoveryCommandTest {
       assertThat(scenario.getStatusProblems(nodeA)).contains(expectedCommand + "'");
     }
     assertThat(scenario.cluster.findLeader(PARTITION_ID)).as("leader of the partition").isNotNull();
-  }
-
-  private void stopGracefully(Machine machine) {
-    RunningNode node = machine.getNode();
-    List<Boolean> results = new ArrayList<>();
-    node.loop()
-        .execute(() -> node.core().getReplicaLoops().handOverLeadership(() -> results.add(true)));
-    scenario.waitForResult(results);
-    machine.stop(Termination.KILL);
   }
 }

@@ -17,6 +17,7 @@ import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
@@ -97,6 +98,15 @@ final class Scenario {
         .map(voter -> cluster.getMachine(voter.getNodeId()))
         .filter(machine -> machine != leader)
         .toList();
+  }
+
+  void stopGracefully(Machine machine) {
+    RunningNode node = machine.getNode();
+    List<Boolean> results = new ArrayList<>();
+    node.loop()
+        .execute(() -> node.core().getReplicaLoops().handOverLeadership(() -> results.add(true)));
+    waitForResult(results);
+    machine.stop(Termination.KILL);
   }
 
   void isolateMachine(Machine machine) {

@@ -461,6 +461,11 @@ public final class NodeCore implements Network.Listener {
     }
 
     @Override
+    public void onTakeoverRequired(int groupId, long term) {
+      control.getArbiter().requestTakeover(groupId, term);
+    }
+
+    @Override
     public LeaderSession.Listener onControlSessionStarted(LeaderSession session) {
       return control.onSessionStarted(session);
     }

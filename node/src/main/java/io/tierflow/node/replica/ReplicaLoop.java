@@ -29,6 +29,9 @@ public final class ReplicaLoop {
 
     void onLeaderLearned(LeaderHint leader);
 
+    /** See {@link ReplicaObserver#onTakeoverRequired}. */
+    void onTakeoverRequired(int groupId, long term);
+
     /** The control replica always runs on the main loop. */
     LeaderSession.Listener onControlSessionStarted(LeaderSession session);
   }
@@ -136,6 +139,11 @@ public final class ReplicaLoop {
         partitions.onLeaderHint(leader);
       }
       runOnMainLoop(() -> listener.onLeaderLearned(leader));
+    }
+
+    @Override
+    public void onTakeoverRequired(int groupId, long term) {
+      runOnMainLoop(() -> listener.onTakeoverRequired(groupId, term));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tierflow.node.replica;
 
+import io.tierflow.control.Arbiter;
 import io.tierflow.control.state.Groups;
 import io.tierflow.node.health.HealthMonitor;
 import io.tierflow.partition.EngineStatus;
@@ -8,6 +9,7 @@ import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeStatus.UnverifiedTime;
+import io.tierflow.raft.api.ArbiterScope;
 import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
@@ -81,7 +83,11 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
   public void onMetadata(Metadata updated) {
     metadata = updated;
     start();
-    runOnPartitionLoops(loop -> loop.getPartitions().onMetadata(updated));
+    ArbiterScope arbiterScope = Arbiter.createScope(updated);
+    runOnPartitionLoops(loop -> {
+      loop.getReplicas().setArbiterScope(arbiterScope);
+      loop.getPartitions().onMetadata(updated);
+    });
     for (Group group : updated.getGroupsList()) {
       // An assignment without a replica could not take its later rank into account.
       boolean isLocal = loopByGroupId.containsKey(group.getGroupId()) || hasLocalReplica(group);

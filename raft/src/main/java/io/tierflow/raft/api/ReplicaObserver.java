@@ -21,6 +21,9 @@ public interface ReplicaObserver {
 
   default void onStoreDeleted(int groupId) {}
 
+  /** A local replica needs {@code term} as the takeover term of its group's record. Repeated. */
+  default void onTakeoverRequired(int groupId, long term) {}
+
   /** A local replica has learned the leader of a term, possibly before that leader's session. */
   void onLeaderLearned(LeaderHint leader);
 }

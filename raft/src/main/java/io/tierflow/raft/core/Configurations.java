@@ -202,6 +202,20 @@ public final class Configurations {
             && !configuration.getOutgoingVotersList().contains(replica));
   }
 
+  static boolean hasDemoted(Configuration configuration) {
+    return configuration.getMembersCount() > 0 || configuration.getOutgoingMembersCount() > 0;
+  }
+
+  /** Whether the control group may let the demoted replicas vote. See journal/arbiter.md. */
+  public static boolean isArbitrated(Configuration configuration) {
+    return configuration.getIsArbitrated() && hasDemoted(configuration);
+  }
+
+  /** Whether {@code replica} may have been admitted without the answers of all voters. */
+  static boolean isAdmissibleByWitnesses(Configuration configuration, ReplicaId replica) {
+    return isArbitrated(configuration) && getDemoted(configuration).contains(replica);
+  }
+
   /**
    * Demotes voters on the nodes {@code nodeIds} in each set, and shrinks its quorum by as many. The
    * smaller quorum must intersect all quorums of the set, so that it loses no entry and repeats no

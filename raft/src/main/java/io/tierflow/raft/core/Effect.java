@@ -26,6 +26,9 @@ public sealed interface Effect {
   /** Occurs once per term, when the replica learns who leads it. */
   record ReportLeader(long term, int nodeId) implements Effect {}
 
+  /** Asks the control group to let the demoted replicas vote in {@code term}. Repeated. */
+  record RequestTakeover(long term) implements Effect {}
+
   /** The store holds the first entry of the term of {@code leadership}. */
   record StartSession(Leadership leadership) implements Effect {}
 

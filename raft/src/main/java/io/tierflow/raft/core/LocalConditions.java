@@ -20,6 +20,9 @@ public interface LocalConditions {
 
   NodeHealth getHealth();
 
+  /** See {@link io.tierflow.raft.api.ArbiterScope}. */
+  boolean isCoveredByArbiter(int nodeId);
+
   /** Whether the replica takes the leadership now if it is the preferred leader. */
   boolean acceptsPreferredLeadership();
 }

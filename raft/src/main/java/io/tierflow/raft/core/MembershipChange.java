@@ -103,6 +103,14 @@ final class MembershipChange {
         && Configurations.getAllVoters(committed).stream().anyMatch(this::hasFailed);
   }
 
+  /** A stalled voter responds, so the leader keeps its role, but no promotion can commit. */
+  boolean requiresTakeover() {
+    Configuration current = replica.getConfiguration();
+    return Configurations.isArbitrated(current)
+        && peers.getQuorumValue(1, peer -> peer.health.hasWorkTimedOut() ? 0 : 1) == 0
+        && Configurations.hasQuorum(Configurations.includeDemoted(current), this::isPresent);
+  }
+
   /** A voter that has announced its stop is expected back, so no other stop waits for it. */
   private boolean hasFailed(ReplicaId voter) {
     PeerReplicator peer = peers.findPeer(voter);
@@ -114,12 +122,37 @@ final class MembershipChange {
       return Optional.empty();
     }
     return current.getVotersList().stream()
-        .filter(this::isPresumedDead)
+        .filter(voter -> isPresumedDead(voter) || permitsEarlyDemotion(voter))
         .findFirst()
         .map(voter -> Stream.concat(Configurations.getDemoted(current).stream(), Stream.of(voter)))
         .map(demoted ->
             createStep(current, Configurations.getRankedMembers(current), demoted.toList()))
         .flatMap(next -> beginChange(next, List.of()));
+  }
+
+  /**
+   * With the arbiter, a demotion does not make the loss of a second voter worse. A voter that has
+   * announced its stop keeps its vote, so that any majority can start after a stop of all nodes.
+   */
+  private boolean permitsEarlyDemotion(ReplicaId voter) {
+    PeerReplicator peer = peers.findPeer(voter);
+    return peer != null
+        && peer.health.hasResponseTimedOut()
+        && !replica.stoppingReplicas.contains(voter)
+        && replica.conditions.isCoveredByArbiter(voter.getNodeId())
+        && isArbitratedAfterDemoting(List.of(voter));
+  }
+
+  /**
+   * A takeover may start from an uncommitted configuration. A voter that forgets it must still ask
+   * the arbiter, so the decision holds until no replica is demoted.
+   */
+  private boolean isArbitratedAfterDemoting(List<ReplicaId> demoted) {
+    Configuration current = replica.getConfiguration();
+    return Configurations.hasDemoted(current)
+        ? current.getIsArbitrated()
+        : demoted.stream()
+            .anyMatch(voter -> replica.conditions.isCoveredByArbiter(voter.getNodeId()));
   }
 
   /**
@@ -265,6 +298,7 @@ final class MembershipChange {
       next.addPromotedIncarnations(peer.getIncarnation());
       peer.health.onPromoted();
     }
+    next.setIsArbitrated(isArbitratedAfterDemoting(Configurations.getDemoted(next.build())));
     return Optional.of(Configurations.setOutgoing(next, current));
   }
 

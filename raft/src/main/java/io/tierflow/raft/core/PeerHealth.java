@@ -84,13 +84,18 @@ final class PeerHealth {
    * advances only the clock, so the peer first has an election timeout of ticks to respond.
    */
   boolean isPresumedDead() {
-    return ticksSinceWorkingResponse > electionTicks
+    return hasWorkTimedOut()
         && conditions.getMonotonicNanos() - silenceStartNanos >= deadTimeoutNanos;
   }
 
   /** Also true from a reset, or the start of the term, until the next response. */
   boolean isSuspected() {
     return !isWorking() || status.equals(FollowerStatus.getDefaultInstance());
+  }
+
+  /** Whether the peer has been silent or stalled for an election timeout. */
+  boolean hasWorkTimedOut() {
+    return ticksSinceWorkingResponse > electionTicks;
   }
 
   boolean hasResponseTimedOut() {

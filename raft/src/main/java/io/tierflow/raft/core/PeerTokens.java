@@ -50,12 +50,20 @@ final class PeerTokens {
     }
   }
 
-  /** Until its promotion has committed, a learner can be admitted again without any query. */
+  /**
+   * Until its promotion has committed, a learner can be admitted again without any query, and a
+   * demoted replica by other voters.
+   */
   private boolean isMissing(ReplicaId peer) {
     return !peer.equals(replica.id)
         && log.getHardState().getPeerTokensList().stream()
             .noneMatch(token -> token.getReplica().equals(peer))
-        && Configurations.getAllMembers(log.getCommittedConfiguration()).contains(peer);
+        && Configurations.getAllMembers(log.getCommittedConfiguration()).contains(peer)
+        && Stream.concat(
+                Stream.of(log.getCommittedConfiguration()),
+                log.getConfigurations().getUncommitted().stream())
+            .noneMatch(
+                configuration -> Configurations.isAdmissibleByWitnesses(configuration, peer));
   }
 
   /** Changes with each event that would have revoked the token in a delayed response. */

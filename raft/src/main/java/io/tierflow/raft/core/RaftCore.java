@@ -227,6 +227,7 @@ public final class RaftCore {
     replica.tickCount++;
     stopNotices.onTick();
     advanceRecovery(recovery::onTick);
+    skipUnusedTakeover();
     if (roles.getRole() instanceof Leader leader) {
       if (leader.hasSession()) {
         catchUp.onSessionActive();
@@ -238,6 +239,15 @@ public final class RaftCore {
         // One disk can damage all replicas of a node, whose backlogs would exceed its heap.
         log.evictCommittedEntries();
       }
+    }
+  }
+
+  /** Until a term from the granted one on has a commit, a reboot waits for demoted replicas. */
+  private void skipUnusedTakeover() {
+    long takeoverTerm = replica.record.getTakeoverTerm();
+    if (roles.getRole() instanceof Leader leader && takeoverTerm > getTerm()) {
+      resignLeadership(leader, "the record grants a takeover in term " + takeoverTerm);
+      replica.enterTerm(takeoverTerm);
     }
   }
 

@@ -171,6 +171,10 @@ public final class ReplicaLog {
     return commitIndex;
   }
 
+  long getCommitTerm() {
+    return log.getTerm(commitIndex);
+  }
+
   public long getDurableIndex() {
     return durableIndex;
   }
@@ -229,6 +233,11 @@ public final class ReplicaLog {
         && !Configurations.isVoter(entry.getConfiguration(), hardState.getReplica())) {
       // A peer can be admitted with a new token without asking a replica that is no voter.
       revokePeerTokens(_ -> true);
+    }
+    if (Configurations.isArbitrated(entry.getConfiguration())) {
+      // A demoted peer can be admitted with a new token without asking this voter.
+      revokePeerTokens(token ->
+          Configurations.isAdmissibleByWitnesses(entry.getConfiguration(), token.getReplica()));
     }
     log.appendEntry(entry);
     cache.appendEntry(entry);

@@ -110,10 +110,19 @@ final class ReplicaState {
     return log.getConfigurations().getLatest();
   }
 
-  /** Returns the configuration whose quorum elects this replica, and which it then starts with. */
-  Configuration getElectionConfiguration() {
+  /** Returns the configuration whose quorum could elect this replica, if granted a takeover. */
+  Configuration getPreVoteConfiguration() {
+    return getElectionConfiguration(0);
+  }
+
+  /**
+   * Returns the configuration that elects this replica in {@code term}, and that it starts with.
+   */
+  Configuration getElectionConfiguration(long term) {
     if (!includesDemoted) {
-      return getConfiguration();
+      return Configurations.isArbitrated(getConfiguration()) && term <= record.getTakeoverTerm()
+          ? Configurations.includeDemoted(getConfiguration())
+          : getConfiguration();
     }
     Configuration reduced = Configurations.excludeLostNodes(getConfiguration(), lostNodeIds);
     // A sole voter with a damaged disk cannot restart.

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Where no other voter has to know what followed this disk, the cluster's record replaces it:
  * for a group's only replica, and if every quorum contains an absent voter.
+ *
+ * <p>In an arbitrated configuration, the record also shows whether demoted replicas may have taken
+ * part in an election. Unless it excludes that, they must answer too. See journal/arbiter.md.
  */
 final class VoterRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(VoterRecovery.class);
@@ -55,6 +58,7 @@ final class VoterRecovery {
   private final Map<ReplicaId, Long> previousIncarnations = new HashMap<>();
 
   private Configuration reportedCommitted;
+  private long reportedCommitTerm;
 
   /** A later report replaces an earlier one, whose configurations may have been overwritten. */
   private final Map<ReplicaId, List<Configuration>> uncommittedByReporter = new LinkedHashMap<>();
@@ -208,6 +212,9 @@ final class VoterRecovery {
     if (!isPossibleVoter()) {
       return List.of();
     }
+    if (hasWitnessInEveryQuorum()) {
+      return answers.keySet().stream().filter(this::isWitness).toList();
+    }
     if (replica.includesDemoted && hasAnswerFromEveryQuorum()) {
       return answers.keySet().stream().filter(this::hasReportedEntries).toList();
     }
@@ -236,7 +243,40 @@ final class VoterRecovery {
         isSoleVoter || isBlockedByAbsence()
             ? Configurations.getAllMembers(configuration)
             : Configurations.getAllVoters(configuration);
-    return Stream.concat(members.stream(), configuration.getAnnouncedList().stream());
+    List<ReplicaId> takeoverVoters =
+        Configurations.isArbitrated(configuration) && !excludesTakeover()
+            ? Configurations.getAllVoters(Configurations.includeDemoted(configuration))
+            : List.of();
+    return Stream.of(members, configuration.getAnnouncedList(), takeoverVoters)
+        .flatMap(List::stream);
+  }
+
+  /**
+   * Whether the known configurations reflect each takeover in which an earlier incarnation may have
+   * had a part. An uncommitted entry of a later term does not show that: a replica that has the
+   * takeover's configuration can still overwrite it.
+   */
+  private boolean excludesTakeover() {
+    return evidence == MetadataConfirmation.CONTROL_QUORUM
+        && replica.record.getTakeoverTerm() <= Math.max(log.getCommitTerm(), reportedCommitTerm);
+  }
+
+  /**
+   * A demoted replica need not wait for a lost voter, if no takeover and no promotion can have made
+   * a quorum depend on it. The witnesses would know of a promotion.
+   */
+  private boolean hasWitnessInEveryQuorum() {
+    return excludesTakeover()
+        && getPossibleConfigurations().stream()
+            .allMatch(configuration ->
+                Configurations.isAdmissibleByWitnesses(configuration, replica.id)
+                    && Configurations.blocksEveryQuorum(configuration, this::isWitness));
+  }
+
+  /** In a group of five, a voter that has not caught up may be a second old disk. */
+  private boolean isWitness(ReplicaId member) {
+    AdmissionAnswer answer = answers.get(member);
+    return answer != null && answer.getIsCurrent() && !answer.getAbsent();
   }
 
   /**
@@ -390,6 +430,8 @@ final class VoterRecovery {
     AdmissionAnswer.Builder answer =
         AdmissionAnswer.newBuilder()
             .setCommitted(getNewestCommitted())
+            .setCommitTerm(log.getCommitTerm())
+            .setIsCurrent(admitted && !isBehindAnswers(log.getLastPosition()))
             .setIncarnation(replica.incarnation)
             .setEmpty(isEmpty(replica.id))
             .addAllKnownTokens(peerTokens.listKnownTokens())
@@ -415,6 +457,7 @@ final class VoterRecovery {
     boolean wasAwaiting = !getAwaitedReplicas().isEmpty();
     answers.put(voter, answer);
     recordCommittedConfiguration(answer.getCommitted());
+    reportedCommitTerm = Math.max(reportedCommitTerm, answer.getCommitTerm());
     uncommittedByReporter.put(voter, answer.getUncommittedList());
     vouchers.onAnswer(voter, answer);
     if (isPossibleVoter() && vouchers.hasCorroboratedQuorum(getPossibleConfigurations())) {

@@ -3,6 +3,7 @@ package io.tierflow.raft.host;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.raft.api.ArbiterScope;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.policy.PreferredLeaderThrottle;
@@ -32,6 +33,7 @@ final class HostServices {
   final PreferredLeaderThrottle preferredLeaderThrottle = new PreferredLeaderThrottle();
   final SnapshotServices snapshotServices;
   NodeHealth health = NodeHealth.HEALTHY;
+  ArbiterScope arbiterScope = ArbiterScope.NONE;
   private boolean handingOver;
 
   HostServices(

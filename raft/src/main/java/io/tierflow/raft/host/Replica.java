@@ -218,6 +218,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       case Effect.ReportLeader(long term, int nodeId) ->
           host.observer.onLeaderLearned(
               LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
+      case Effect.RequestTakeover(long term) -> host.observer.onTakeoverRequired(groupId, term);
       case Effect.StartSession(Leadership leadership) -> {
         session =
             new TermSession(
@@ -332,6 +333,11 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     @Override
     public NodeHealth getHealth() {
       return host.health;
+    }
+
+    @Override
+    public boolean isCoveredByArbiter(int nodeId) {
+      return host.arbiterScope.coversVoter(groupId, nodeId);
     }
 
     @Override

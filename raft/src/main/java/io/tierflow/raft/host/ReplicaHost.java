@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeHeartbeat;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.ArbiterScope;
 import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
@@ -164,6 +165,10 @@ public final class ReplicaHost {
   /** Ranks this node as a leader. The initial value is {@link NodeHealth#HEALTHY}. */
   public void setHealth(NodeHealth health) {
     host.health = health;
+  }
+
+  public void setArbiterScope(ArbiterScope scope) {
+    host.arbiterScope = scope;
   }
 
   /** Returns the age of the oldest incomplete sync of the log. */

@@ -76,7 +76,9 @@ final class OutageOperator {
   private void continueWithoutIfRequired(Machine broken, boolean wasRequired) {
     int brokenId = broken.getNodeId();
     boolean isRequired =
-        cluster.getActiveGroups().stream().anyMatch(group -> hasNoQuorumWithout(group, brokenId));
+        cluster.getActiveGroups().stream()
+            .anyMatch(
+                group -> hasNoQuorumWithout(group, brokenId) && !canTakeOver(group, brokenId));
     if (wasRequired && isRequired) {
       LOG.info("An operator continues without node {}", brokenId);
       broken.stop(Termination.KILL);
@@ -87,6 +89,16 @@ final class OutageOperator {
     cluster
         .getScheduler()
         .schedule(CHECK_INTERVAL, () -> continueWithoutIfRequired(broken, isRequired));
+  }
+
+  /** The arbiter ends this outage, once the control group serves. */
+  private boolean canTakeOver(Group group, int brokenId) {
+    return !lacksMajority(group, brokenId)
+        && getReplicas(group.getGroupId(), brokenId).stream()
+            .map(ReplicaStatus::configuration)
+            .reduce(Configurations::selectNewer)
+            .filter(Configurations::isArbitrated)
+            .isPresent();
   }
 
   /** The group has only two replicas, or has already deleted the demoted one. */
