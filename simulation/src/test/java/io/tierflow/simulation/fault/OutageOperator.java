@@ -127,8 +127,9 @@ final class OutageOperator {
   }
 
   /**
-   * A restored disk has caught up by now, but a crash may have preceded the record of that. Only
-   * that refusal is overridden, so any other one fails the run.
+   * A restored disk has caught up by now, but a crash may have preceded the record of that. No
+   * node returns to an earlier machine once the faults have ended. Only those two refusals are
+   * overridden, so any other one fails the run.
    */
   private void confirmDisk(RunningNode node) {
     LOG.info("An operator confirms the disk of node {}", node.getNodeId());
@@ -138,6 +139,9 @@ final class OutageOperator {
               && response.getErrorMessage().contains("is older than the node's last run")) {
             LOG.info("An operator accepts data loss on node {}", node.getNodeId());
             node.confirmDisk(true);
+          } else if (response.getErrorMessage().contains("--moved-disks")) {
+            LOG.info("An operator confirms the moved disk of node {}", node.getNodeId());
+            node.confirmDisk(ConfirmDiskRequest.newBuilder().setPermitsMovedDisk(true).build());
           }
         };
     node.loop()
