@@ -127,8 +127,8 @@ final class OutageOperator {
   }
 
   /**
-   * A restored disk has caught up by now, but a crash may have preceded the record of that. No
-   * node returns to an earlier machine once the faults have ended. Only those two refusals are
+   * A restored disk has caught up by now, but a crash may have preceded the record of that. No node
+   * returns to an earlier machine once the faults have ended. Only those two refusals are
    * overridden, so any other one fails the run.
    */
   private void confirmDisk(RunningNode node) {
