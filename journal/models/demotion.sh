@@ -31,16 +31,21 @@ for group in ${@:-removals exhaustive walks arbiter-removals arbiter}; do
         run_case demoted=$demoted "${walks[@]}" wipes=2 walks=100000 check_availability=1
       done ;;
     arbiter-removals) # Every case must fail.
-      run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" restart_asks_arbiter=0
-      run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" exclusive_grant=0
-      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 writes=1 holder_is_witness=0
-      run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" check_availability=1 demoted_log_ignored=0 ;;
-    arbiter) # Every case must pass, but the walks that check availability find the open wait of ../arbiter.md.
+      for rule in asks_arbiter needs_committed_term witnesses_ask_arbiter stays_demoted; do
+        run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" $rule=0
+      done
+      for rule in needs_current_witness witnesses_block_quorums; do
+        run_case arbiter=1 demoted=1 "${walks[@]}" $rule=0
+      done
+      run_case arbiter=1 demoted=2 "${walks[@]}" check_availability=1 demoted_campaigns=0 ;;
+    arbiter) # Every case must pass.
       run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 writes=1 "${coarse[@]}"
       run_case arbiter=1 nodes=3 demoted=1 terms=1 rollbacks=1 restarts=1 check_availability=1
-      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=2 changes=1 "${coarse[@]}"
+      run_case arbiter=1 nodes=3 demoted=1 terms=3 rollbacks=1 "${coarse[@]}"
+      run_case arbiter=1 nodes=3 demoted=1 terms=1 rollbacks=2 changes=1 "${coarse[@]}"
+      run_case arbiter=1 demoted=2 terms=1 rollbacks=2 "${coarse[@]}"
       for group_options in "nodes=3 demoted=1" "demoted=1" "demoted=2"; do
-        run_case arbiter=1 $group_options "${walks[@]}" wipes=2
+        run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=500000
         run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=50000 check_availability=1
       done ;;
   esac

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the cases of freshness-token.cpp. Usage: freshness-token.sh [exhaustive] [walks] [removals]
+# Runs the cases of freshness-token.cpp. Usage: freshness-token.sh [exhaustive] [walks] [removals] [arbiter] [arbiter-removals]
 set -euo pipefail
 build_directory=$(mktemp -d)
 trap 'rm -r "$build_directory"' EXIT
@@ -15,7 +15,7 @@ run_case() {
   ((exit_code == $1))
 }
 
-for group in ${@:-exhaustive walks removals}; do
+for group in ${@:-exhaustive walks removals arbiter arbiter-removals}; do
   case $group in
     exhaustive)
       run_case 0 elections=1 writes=0 kills=0 moves=1 restores=1
@@ -41,6 +41,19 @@ for group in ${@:-exhaustive walks removals}; do
       run_case 1 "${walk_budgets[@]}" nodes=4 spares=1 needs_all_configurations=0
       for rule in needs_corroboration needs_half_of_members; do
         run_case 1 "${walk_budgets[@]}" nodes=5 "$rule=0"
+      done
+      ;;
+    arbiter)
+      run_case 0 arbiter=1 demoted=1 elections=2 writes=0 kills=0 moves=1 restores=1
+      run_case 0 arbiter=1 demoted=1 elections=1 writes=0 kills=0 moves=1 restores=1 changes=1
+      for group_options in "nodes=3 demoted=1" "nodes=5 demoted=1" "nodes=5 demoted=2" "nodes=5 spares=2 demoted=1"; do
+        run_case 0 "${walk_budgets[@]}" arbiter=1 $group_options
+      done
+      run_case 0 "${walk_budgets[@]}" arbiter=2 nodes=5 demoted=1
+      ;;
+    arbiter-removals)
+      for rule in asks_arbiter witnesses_ask_arbiter stays_demoted forgets_demoted; do
+        run_case 1 "${walk_budgets[@]}" arbiter=1 nodes=3 demoted=1 "$rule=0"
       done
       ;;
   esac
