@@ -59,8 +59,7 @@ final class OutageOperator {
       if (node.getReplicas().stream()
           .anyMatch(replica ->
               replica.awaitedNodeIds().contains(brokenId)
-                  && getReplicas(replica.groupId(), brokenId).stream()
-                      .noneMatch(other -> other.role() == Role.LEADER))) {
+                  && !hasLeaderWithQuorum(replica.groupId(), brokenId))) {
         nodeIds.add(node.getNodeId());
         if (previousNodeIds.contains(node.getNodeId())) {
           confirmDisk(node);
@@ -70,6 +69,22 @@ final class OutageOperator {
     cluster
         .getScheduler()
         .schedule(CHECK_INTERVAL, () -> confirmDisksIfRequired(brokenId, nodeIds));
+  }
+
+  /** A voter with a stalled disk keeps a leader in its role, although that commits nothing. */
+  private boolean hasLeaderWithQuorum(int groupId, int brokenId) {
+    return getReplicas(groupId, brokenId).stream()
+        .filter(replica -> replica.role() == Role.LEADER)
+        .anyMatch(leader ->
+            Configurations.hasQuorum(
+                leader.configuration(),
+                voter -> voter.getNodeId() != brokenId && !awaitsNode(voter.getNodeId(), groupId, brokenId)));
+  }
+
+  private boolean awaitsNode(int nodeId, int groupId, int awaitedId) {
+    RunningNode node = cluster.getMachine(nodeId).findNode();
+    ReplicaStatus replica = node == null ? null : node.findReplica(groupId);
+    return replica != null && replica.awaitedNodeIds().contains(awaitedId);
   }
 
   /** The broken machine has one of a group's two voters. */
