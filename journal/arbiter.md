@@ -16,9 +16,9 @@ The read costs nothing: each process already confirms its metadata once with a c
 | A takeover needs a grant for its term | `grant` | A restored survivor and the lost voter form a second group | As the next |
 | Admission asks all members unless the record excludes a takeover | `admission` | Two leaders in one term | 12 steps |
 | That record is confirmed after the start | `current-record` | The old disk has an old record | By construction |
-| Only a *committed* entry of the granted term excludes it | `commit-term` | C holds the takeover's configuration, B leads a later term without a commit, and C then wins with A and overwrites it | COMMITTERM |
-| A demoted replica is admitted by witnesses: voters in every quorum | `witness-quorums` | The other voters have promoted it | WQ |
-| A witness is admitted and has caught up | `current-witness` | Of five, the witness is the second old disk | CW |
+| Only a *committed* entry of the granted term excludes it | `commit-term` | C holds the takeover's configuration, B leads a later term without a commit, and C then wins with A and overwrites it | 14 steps, exhaustive |
+| A demoted replica is admitted by witnesses: voters in every quorum | `witness-quorums` | The other voters have promoted it | Not found in 500,000 walks with the token; argued |
+| A witness is admitted and has caught up | `current-witness` | Of five, the witness is the second old disk | The same |
 | Witnesses count only if the record excludes a takeover | `witness-record` | C votes in A's takeover, is rolled back, and votes in B's | 6 steps |
 | They do not count once a promotion's joint configuration is known | `unfinished-promotion` | The final one commits on the leader and C alone | 12 steps |
 | Voters drop the token of a demoted replica | `token-revocation` | C moves, is admitted by A alone, and returns to its old token, for which B vouches | 15 steps |
@@ -77,7 +77,10 @@ Its twin survives any rule about replacing B, since C can be replaced first and 
 Both have the rules as the option `arbiter`. [`models/freshness-token.cpp`](models/freshness-token.cpp) adds tokens, moves and replacements; [`models/demotion.cpp`](models/demotion.cpp) has delayed messages, wipes and availability.
 `freshness-token.sh arbiter arbiter-removals` and `demotion.sh arbiter arbiter-removals` run the cases.
 
-RESULTS
+| Search | Result |
+| --- | --- |
+| Exhaustive, three replicas, delayed messages: 3 terms and 1 rollback; 2 terms, 1 rollback and 1 write; 1 term, 2 rollbacks and 1 change | Safe: 3,175,569; 1,622,900; 1,083,203 states |
+| The same with availability: 1 term, 1 rollback, 1 restart | Safe and available: 13,512,791 states |
 
 Not modelled: the stalled voter, the leader's reaction to an unused grant, snapshots, and `continue-without` in an arbitrated configuration.
 The availability check excludes a replica whose admission reported a longer log of the lost voter. That wait follows any admission, and ends when a survivor has the entry.

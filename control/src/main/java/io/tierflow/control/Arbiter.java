@@ -11,12 +11,16 @@ import io.tierflow.raft.api.ArbiterScope;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records the terms in which a partition's demoted replicas may vote, so that a voter which loses
  * its disk still learns of it. An instance sends one node's requests. See journal/arbiter.md.
  */
 public final class Arbiter {
+  private static final Logger LOG = LoggerFactory.getLogger(Arbiter.class);
+
   /** In a smaller cluster, the two failures that need a takeover also stop the control group. */
   private static final int MIN_MEMBER_COUNT = 5;
 
@@ -67,6 +71,10 @@ public final class Arbiter {
       throw new RefusalException("group %d is no live partition".formatted(request.getGroupId()));
     }
     if (request.getTerm() > group.getTakeoverTerm()) {
+      LOG.info(
+          "The demoted replicas of group {} may vote up to term {}",
+          group.getGroupId(),
+          request.getTerm());
       state.putGroup(group.toBuilder().setTakeoverTerm(request.getTerm()).build());
     }
   }

@@ -28,7 +28,8 @@ class TakeoverTest {
       cluster.killNodes(nodeIds.get(1));
       cluster.startNode(nodeIds.getLast());
 
-      waitUntil("the takeover", () -> fetchVoterIds(cluster, survivorId).contains(nodeIds.getLast()));
+      waitUntil(
+          "the takeover", () -> fetchVoterIds(cluster, survivorId).contains(nodeIds.getLast()));
       cluster.completeInstances(survivorId, 1);
     }
   }

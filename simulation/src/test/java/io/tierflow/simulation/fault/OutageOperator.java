@@ -78,7 +78,9 @@ final class OutageOperator {
         .anyMatch(leader ->
             Configurations.hasQuorum(
                 leader.configuration(),
-                voter -> voter.getNodeId() != brokenId && !awaitsNode(voter.getNodeId(), groupId, brokenId)));
+                voter ->
+                    voter.getNodeId() != brokenId
+                        && !awaitsNode(voter.getNodeId(), groupId, brokenId)));
   }
 
   private boolean awaitsNode(int nodeId, int groupId, int awaitedId) {
