@@ -4,8 +4,9 @@
 #   simulation/rule-removals/run.sh [RULE...]    # RULE is a patch name; default: all patches
 #
 # Applies each patch to a temporary copy of the files that it names, compiles them, and puts them
-# first on the class path. Then runs the scripted scenarios and the random seeds. Exits with 1 if a
-# patch does not apply, if the unpatched code fails, or if a removal passes both.
+# first on the class path. Then runs the test that the patch's line "Detected by:" names, all
+# scripted scenarios and the random seeds, until one fails. Exits with 1 if a patch does not apply,
+# if the unpatched code fails, or if a removal passes all.
 #
 #   SEEDS             the seeds per rule (default 1-64)
 #   FAULTS            fault types that every seed includes (default RESIZE,HANDOFF_FAILURE)
@@ -29,6 +30,7 @@ build_classpath() {
 compile_patch() {
   local patch_file=simulation/rule-removals/$1.patch source_files
   mapfile -t source_files < <(sed -n 's|^+++ b/||p' "$patch_file")
+  mkdir "$scratch_directory/$1"
   cp --parents "${source_files[@]}" "$scratch_directory/$1"
   patch --silent --force --strip=1 --directory="$scratch_directory/$1" <"$patch_file"
   "$JAVA_HOME/bin/javac" -proc:none -cp "$classpath" -d "$scratch_directory/$1/classes" \
@@ -43,25 +45,30 @@ run_tests() {
     -Djunit.jupiter.execution.parallel.enabled=true \
     -Djunit.jupiter.execution.parallel.mode.default=concurrent \
     org.junit.platform.console.ConsoleLauncher execute --disable-ansi-colors --details=summary \
-    --fail-if-no-tests "${@:3}" >"$output_directory/$1-$2.log" 2>&1
+    --fail-if-no-tests --fail-fast "${@:3}" >"$output_directory/$1-$2.log" 2>&1
+}
+
+# Returns 0 unless the test that the patch of rule $1 names fails.
+run_named_test() {
+  local test_name status=0
+  test_name=$(sed -n 's/^Detected by: //p' "simulation/rule-removals/$1.patch")
+  [[ -n $test_name ]] || return 0
+  run_tests "$1" scenarios --select-class="io.tierflow.simulation.${test_name%%.*}" \
+    --include-methodname=".*$(tr . '#' <<<"$test_name")(#.*)?" || status=$?
+  # Status 2 means that no test has the name.
+  ((status != 1))
 }
 
 # Returns 0 if all scenarios and seeds pass.
 run_simulator() {
-  local status=0
   run_tests "$1" scenarios --select-package=io.tierflow.simulation \
-    --include-classname='.*\.(Arbiter|Checkpoint|Cleanup|ClusterInit|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' ||
-    status=1
-  run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest || status=1
-  return $status
+    --include-classname='.*\.(Arbiter|Checkpoint|Cleanup|ClusterInit|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' &&
+    run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest
 }
 
-print_failures() {
-  local seeds_log=$output_directory/$1-seeds.log
-  echo "$1: $(grep -Eo '[0-9]+ of [0-9]+ seeds passed' "$seeds_log")"
-  sed -En 's/^(Seed [0-9]+ failed)/  \1/p' "$seeds_log" | sort -k2,2n | sed -n 1p | cut -c1-200
-  sed -En "s/.*className = '.*\.(\w+)', methodName = '(\w+)'.*/  \1.\2/p" \
-    "$output_directory/$1-scenarios.log" | sort -u
+print_first_failure() {
+  echo "$1: $(cat "$output_directory/$1"-{scenarios,seeds}.log 2>/dev/null |
+    sed -En "s/.*className = '.*\.(\w+)', methodName = '(\w+)'.*/\1.\2/p" | sed -n 1p)"
 }
 
 classpath=${TEST_CLASSPATH:-$(build_classpath)}
@@ -69,22 +76,19 @@ rules=("$@")
 if (($# == 0)); then
   mapfile -t rules < <(basename -s .patch simulation/rule-removals/*.patch)
 fi
-for rule in "${rules[@]}"; do
-  mkdir "$scratch_directory/$rule"
-  compile_patch "$rule"
-done
-
 if ! run_simulator unpatched; then
-  print_failures unpatched
+  print_first_failure unpatched
   exit 1
 fi
 exit_status=0
 for rule in "${rules[@]}"; do
-  if run_simulator "$rule"; then
+  compile_patch "$rule"
+  rm -f "$output_directory/$rule"-{scenarios,seeds}.log
+  if run_named_test "$rule" && run_simulator "$rule"; then
     echo "$rule: NOT DETECTED"
     exit_status=1
   else
-    print_failures "$rule"
+    print_first_failure "$rule"
   fi
 done
 exit $exit_status
