@@ -87,7 +87,7 @@ The token replaces the marker file that recognised copies by their creation time
 
 ## Evidence against a disk
 
-A token that is invalid for a disk with the same token id proves that the disk is old. The next token keeps that finding until the disk has caught up, and the node refuses a confirmation.
+A token that is invalid for the same disk counts as evidence that the disk is old, [whatever token id that has](bugs/confirm-accepts-copy-from-before-a-reboot.md). The next token keeps that finding until the disk has caught up or the later state is restored, and the node refuses a confirmation.
 
 ## What no node can detect
 

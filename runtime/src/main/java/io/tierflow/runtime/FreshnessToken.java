@@ -30,7 +30,10 @@ public final class FreshnessToken {
     NEXT_PROCESS_ID(16),
     SYNCED_POSITION(24),
     IS_METADATA_CURRENT(32),
-    IS_DISK_OUTDATED(40);
+    DISK_ID(40),
+    /** The id and the position of a token whose disk an older copy has replaced. */
+    LOST_ID(48),
+    LOST_POSITION(56);
 
     final long offset;
 
@@ -81,7 +84,8 @@ public final class FreshnessToken {
    *
    * @param stampWriter replaces {@code stored}, and returns when the new stamp is durable
    */
-  public void beginProcess(Stamp stored, long recoveredPosition, Consumer<Stamp> stampWriter) {
+  public void beginProcess(
+      long diskId, Stamp stored, long recoveredPosition, Consumer<Stamp> stampWriter) {
     boolean isOwnDisk = getId() != 0 && stored.tokenId() == getId();
     boolean isComplete =
         (stored.processId() == readField(Field.PROCESS_ID)
@@ -89,11 +93,19 @@ public final class FreshnessToken {
             && recoveredPosition >= readField(Field.SYNCED_POSITION);
     isValid = isOwnDisk && isComplete && !isDiskDistrusted;
     if (!isValid) {
-      boolean isOutdated = isOwnDisk && (!isComplete || isDiskOutdated());
-      for (Field field : Field.values()) {
-        writeField(field, 0);
+      boolean restoresLostState =
+          stored.tokenId() == readField(Field.LOST_ID)
+              && recoveredPosition >= readField(Field.LOST_POSITION);
+      if (diskId != readField(Field.DISK_ID) || (isDiskOutdated() && restoresLostState)) {
+        markDiskCaughtUp();
+      } else if (!isDiskOutdated() && !(isOwnDisk && isComplete)) {
+        // A copy from before a reboot has another token id, and is no less outdated.
+        writeField(Field.LOST_POSITION, readField(Field.SYNCED_POSITION));
+        writeField(Field.LOST_ID, getId());
       }
-      writeField(Field.IS_DISK_OUTDATED, isOutdated ? 1 : 0);
+      writeField(Field.ID, 0);
+      writeField(Field.IS_METADATA_CURRENT, 0);
+      writeField(Field.DISK_ID, diskId);
     }
     long processId = random.nextLong() | 1;
     long tokenId = isValid ? getId() : processId;
@@ -130,13 +142,16 @@ public final class FreshnessToken {
     writeField(Field.IS_METADATA_CURRENT, 1);
   }
 
-  /** Whether an earlier token has shown that the disk is older than that token's last process. */
+  /**
+   * Whether the disk is not as the last process with a token here left it, and has not caught up
+   * since. That includes a disk that has run elsewhere meanwhile, which may have been an old copy.
+   */
   public boolean isDiskOutdated() {
-    return readField(Field.IS_DISK_OUTDATED) != 0;
+    return readField(Field.LOST_ID) != 0;
   }
 
   public void markDiskCaughtUp() {
-    writeField(Field.IS_DISK_OUTDATED, 0);
+    writeField(Field.LOST_ID, 0);
   }
 
   private long readField(Field field) {

@@ -143,6 +143,35 @@ class FreshnessTokenTest {
     assertThat(refusal.contains("is older than the node's last run")).isEqualTo(!hasRebooted);
   }
 
+  /** The copy has the id of a token that the reboot has ended. Its metadata shows nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmDiskIsRefusedForACopyFromBeforeARebootUntilTheLatestDiskReturns(
+      boolean restoresLatestDisk) {
+    startCluster(3);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    nodeB.stop(Termination.POWER_LOSS);
+    nodeB.start();
+    scenario.writeRegister(nodeA, registerKey, 1);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    MachineDisk latest = nodeB.getDisk().createCopy();
+    nodeB.getDisk().restoreFrom(backup);
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(2_000);
+    if (restoresLatestDisk) {
+      nodeB.stop(Termination.KILL);
+      nodeB.getDisk().restoreFrom(latest);
+    }
+    restartProcess(nodeB);
+
+    String refusal = scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage();
+
+    assertThat(refusal.contains("is older than the node's last run"))
+        .isEqualTo(!restoresLatestDisk);
+  }
+
   @Test
   void copyThatHasGrownOnAnotherMachineIsNotTrusted() {
     startCluster(3);

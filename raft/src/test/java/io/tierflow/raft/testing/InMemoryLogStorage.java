@@ -47,7 +47,7 @@ public final class InMemoryLogStorage implements LogStorage {
   /** Runs syncs and reads on an executor of {@code process}, so they share its disk faults. */
   public void attachProcess(SimulatedProcess process) {
     disk = process.createSerialExecutor();
-    token.beginProcess(stamp, 0, newStamp -> stamp = newStamp);
+    token.beginProcess(diskId, stamp, 0, newStamp -> stamp = newStamp);
   }
 
   /** As in a reboot. A result of {@link #createCopy} has no token either. */

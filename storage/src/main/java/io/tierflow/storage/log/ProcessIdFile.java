@@ -15,10 +15,12 @@ final class ProcessIdFile {
 
   private ProcessIdFile() {}
 
-  static void beginProcess(FileStore files, FreshnessToken token, long recoveredPosition) {
+  static void beginProcess(
+      FileStore files, FreshnessToken token, long diskId, long recoveredPosition) {
     try (FileStore.File file = files.openFile(FILE_NAME)) {
       ByteBuffer stored = ByteBuffer.allocate(FILE_BYTES);
       token.beginProcess(
+          diskId,
           file.tryRead(0, stored)
               ? new Stamp(stored.getLong(0), stored.getLong(Long.BYTES))
               : new Stamp(0, 0),

@@ -45,7 +45,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
     index = recovered.index();
     this.token = token;
     Segment tail = index.getLastSegment();
-    ProcessIdFile.beginProcess(files.files(), token, tail.toPosition(tail.endOffset));
+    ProcessIdFile.beginProcess(files.files(), token, diskId, tail.toPosition(tail.endOffset));
     recoveredGroupIds =
         index.getGroups().entrySet().stream()
             .filter(group -> group.getValue().state.hardState != null)
