@@ -6,13 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
-import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.netty.NettyServerBuilder;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.CoreBridge;
@@ -27,17 +22,14 @@ import io.tierflow.gateway.deployment.ResourceApi;
 import io.tierflow.gateway.deployment.ResourceReads;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
-import io.tierflow.gateway.grpc.MessageLimiter;
 import io.tierflow.gateway.grpc.QueryService;
-import io.tierflow.gateway.grpc.RequestParsing;
-import io.tierflow.gateway.grpc.WriteCoalescer;
-import io.tierflow.gateway.http.AcceptBatching;
+import io.tierflow.gateway.grpc.transport.GrpcServer;
+import io.tierflow.gateway.grpc.transport.StubAdapter;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.placement.InstancePlacement;
 import io.tierflow.gateway.rest.RestApi;
 import io.tierflow.gateway.routing.RoutingFailures;
-import io.tierflow.gateway.shedding.FrameListeners;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.runtime.FileDescriptors;
@@ -50,8 +42,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 
 /** The gRPC and HTTP listeners of a gateway. */
 public final class ClientServer {
@@ -61,48 +51,17 @@ public final class ClientServer {
   /** An idle connection holds 3 KiB with HTTP and 6.5 KiB with gRPC. */
   private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
 
-  /** Zeebe clients ping every 45 seconds by default, and some are configured to ping more often. */
-  private static final long MIN_CLIENT_PING_SECONDS = 5;
-
-  /** A vanished worker's stream is closed after this much silence, plus the ping's timeout. */
-  private static final long SERVER_PING_SECONDS = 30;
-
-  /** A paused feed buffers one window. By default, gRPC would grow each window up to 8 MiB. */
-  private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
-
-  private static final int MAX_CALLS_PER_CONNECTION = 65_536;
-
-  /**
-   * Of up to 64 KiB each. With Netty's 16, a backlogged connection starts thousands of calls per
-   * iteration, which delays all other connections and outlives young collections.
-   */
-  private static final int MAX_READS_PER_ITERATION = 2;
-
-  private static final int ACCEPT_BACKLOG = 4096;
   private static final long SHUTDOWN_POLL_MILLIS = 5;
   private static final long LAST_ANSWERS_MILLIS = 200;
 
   /** Without any leader for this long, the whole cluster is stopping and no job can end. */
   private static final long MAX_DRAIN_OUTAGE_NANOS = SECONDS.toNanos(3);
 
-  /**
-   * These write a stack trace on the I/O thread for each answer to a client that has gone, and for
-   * each refused message. The field keeps the loggers, and so their levels, from being collected.
-   */
-  private static final List<Logger> STREAM_ERROR_LOGS =
-      List.of(
-          Logger.getLogger("io.grpc.netty.NettyServerHandler"),
-          Logger.getLogger("io.grpc.netty.NettyServerStream"));
-
-  static {
-    STREAM_ERROR_LOGS.forEach(logger -> logger.setLevel(Level.SEVERE));
-  }
-
   private final ConnectionLimiter connectionLimiter;
   private final EventLoopGroup ioThreads;
   private final CoreBridge bridge;
   private final FeedService feed;
-  private final Server grpcServer;
+  private final GrpcServer grpcServer;
   private final HttpServer httpServer;
 
   private ClientServer(
@@ -114,9 +73,6 @@ public final class ClientServer {
       DeploymentReader deployments) {
     ioThreads = settings.ioLoops();
     connectionLimiter = createConnectionLimiter(settings.grpcAuthorizer(), core);
-    BufferBudget uploadBudget = new BufferBudget(System::nanoTime);
-    FrameListeners frameListeners =
-        new FrameListeners(core.getAdmissionGates(), settings.grpcAuthorizer(), uploadBudget);
     bridge = new CoreBridge(core, context.loop(), ioThreads);
     BufferBudget responseBudget = new BufferBudget(System::nanoTime);
     InstancePlacement placement = new InstancePlacement(processCache, deployments);
@@ -135,37 +91,14 @@ public final class ClientServer {
             new DecisionCalls(reads, processCache),
             new FormQueries(reads, processCache));
     feed = new FeedService(bridge);
-    NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(
-                new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
-            .channelFactory(() -> createGrpcListener(frameListeners))
-            .withChildOption(ChannelOption.ALLOCATOR, WriteCoalescer.ALLOCATOR)
-            .bossEventLoopGroup(ioThreads)
-            .workerEventLoopGroup(ioThreads)
-            .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            .withOption(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatching.createAllocator())
-            .withChildOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_ITERATION))
-            .directExecutor()
-            .sslContext(settings.grpcSslContext())
-            // MessageLimiter and RequestParsing enforce the limit.
-            .maxInboundMessageSize(Integer.MAX_VALUE)
-            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-            .addStreamTracerFactory(
-                new MessageLimiter(uploadBudget, responseBudget, connectionLimiter))
-            .addStreamTracerFactory(connectionLimiter)
-            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
-            .permitKeepAliveTime(MIN_CLIENT_PING_SECONDS, SECONDS)
-            .permitKeepAliveWithoutCalls(true)
-            .keepAliveTime(SERVER_PING_SECONDS, SECONDS);
-    List<ServerServiceDefinition> services = new ArrayList<>(settings.grpcServices());
-    services.add(new GatewayService(api, resources, connectionLimiter).createDefinition());
+    List<ServerServiceDefinition> services = new ArrayList<>();
+    settings.grpcServices().forEach(service -> services.add(StubAdapter.adaptService(service)));
+    services.add(new GatewayService(api, resources).createDefinition());
     services.add(feed.createDefinition());
     services.add(QueryService.createDefinition(api));
-    services.forEach(service -> builder.addService(RequestParsing.wrapService(service)));
-    settings.grpcInterceptors().forEach(builder::intercept);
-    grpcServer = builder.build();
+    grpcServer =
+        new GrpcServer(
+            services, settings.grpcAuthorizer(), core.getAdmissionGates(), responseBudget);
     List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, resources));
     routes.addAll(settings.httpRoutes());
     httpServer =
@@ -191,7 +124,11 @@ public final class ClientServer {
         new ClientServer(settings, core, context, control, processCache, deployments);
     String listener = "gRPC on " + settings.bindHost() + ":" + settings.grpcPort();
     try {
-      server.grpcServer.start();
+      server.grpcServer.bind(
+          new InetSocketAddress(settings.bindHost(), settings.grpcPort()),
+          server.ioThreads,
+          settings.grpcSslContext(),
+          server.connectionLimiter);
       listener = "HTTP on " + settings.bindHost() + ":" + settings.httpPort();
       server.httpServer.bind(
           new InetSocketAddress(settings.bindHost(), settings.httpPort()),
@@ -232,13 +169,6 @@ public final class ClientServer {
     boolean requiresToken = !authorizer.checkCall(GatewayGrpc.SERVICE_NAME, null).isOk();
     return new ConnectionLimiter(
         maxCount, requiresToken ? MAX_ANONYMOUS_CONNECTIONS : maxCount, core::getClusterHealth);
-  }
-
-  private ServerChannel createGrpcListener(FrameListeners frameListeners) {
-    ServerChannel listener = WriteCoalescer.createServerChannel();
-    listener.pipeline().addFirst(connectionLimiter.createAcceptHandler());
-    listener.pipeline().addLast(frameListeners.createAcceptHandler());
-    return listener;
   }
 
   public ConnectionLimiter getConnectionLimiter() {
@@ -289,7 +219,7 @@ public final class ClientServer {
       return;
     }
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
-    grpcServer.shutdown();
+    grpcServer.stopAccepting();
     httpServer.stopAccepting();
     feed.stopStreams();
     bridge.runOnCore(GatewayCore::stopJobDelivery);
@@ -304,7 +234,7 @@ public final class ClientServer {
   private boolean waitUntilDrained(long deadlineNanos) {
     AtomicBoolean isCoreIdle = new AtomicBoolean();
     while (!isCoreIdle.get() && System.nanoTime() - deadlineNanos < 0) {
-      if (grpcServer.isTerminated() && httpServer.isIdle()) {
+      if (grpcServer.isIdle() && httpServer.isIdle()) {
         bridge.runOnCore(core -> isCoreIdle.set(core.isIdle()));
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
@@ -313,7 +243,7 @@ public final class ClientServer {
   }
 
   private void closeNow() {
-    grpcServer.shutdownNow();
+    grpcServer.cancelCalls();
     ioThreads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 }

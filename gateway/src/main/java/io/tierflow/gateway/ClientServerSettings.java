@@ -1,6 +1,5 @@
 package io.tierflow.gateway;
 
-import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -20,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param ioLoops the loops that both listeners share. The server shuts them down when it stops.
  * @param grpcSslContext must offer h2 by ALPN; null for plaintext
  * @param httpSslContext must not offer h2; null for plaintext
- * @param grpcServices run on the I/O threads, so they must not block
- * @param grpcInterceptors apply to all services
- * @param grpcAuthorizer precedes the interceptors
+ * @param grpcServices run on the I/O threads, so they must not block. They get no metadata.
+ * @param grpcAuthorizer applies to all services
  * @param httpRoutes are matched in order, after the routes of REST v2
  */
 public record ClientServerSettings(
@@ -33,7 +31,6 @@ public record ClientServerSettings(
     @Nullable SslContext grpcSslContext,
     @Nullable SslContext httpSslContext,
     List<ServerServiceDefinition> grpcServices,
-    List<ServerInterceptor> grpcInterceptors,
     GrpcAuthorizer grpcAuthorizer,
     List<HttpRoute> httpRoutes,
     HttpFilter httpFilter) {
@@ -47,7 +44,6 @@ public record ClientServerSettings(
         new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
         null,
         null,
-        List.of(),
         List.of(),
         GrpcAuthorizer.ALLOW_ALL,
         List.of(),

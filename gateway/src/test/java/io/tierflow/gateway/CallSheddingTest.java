@@ -7,9 +7,6 @@ import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.MetadataUtils;
@@ -92,18 +89,6 @@ class CallSheddingTest {
   }
 
   private static ClientServerSettings createSettingsWithToken() {
-    ServerInterceptor tokenCheck =
-        new ServerInterceptor() {
-          @Override
-          public <Q, R> ServerCall.Listener<Q> interceptCall(
-              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            if (TOKEN.equals(headers.get(AUTHORIZATION))) {
-              return next.startCall(call, headers);
-            }
-            call.close(Status.UNAUTHENTICATED, new Metadata());
-            return new ServerCall.Listener<>() {};
-          }
-        };
     return new ClientServerSettings(
         "127.0.0.1",
         0,
@@ -112,7 +97,6 @@ class CallSheddingTest {
         null,
         null,
         List.of(),
-        List.of(tokenCheck),
         (_, authorization) -> TOKEN.equals(authorization) ? Status.OK : Status.UNAUTHENTICATED,
         List.of(),
         _ -> null);

@@ -82,7 +82,6 @@ class GrpcMemoryTest {
                 null,
                 null,
                 List.of(health),
-                List.of(),
                 plain.grpcAuthorizer(),
                 List.of(),
                 plain.httpFilter()));
@@ -245,17 +244,17 @@ class GrpcMemoryTest {
   }
 
   @Test
-  void countsTheOverheadOfEmptyDataFrames() throws Exception {
+  void emptyDataFramesTakeNoBudget() throws Exception {
     try (Socket socket = openConnection()) {
       ByteArrayOutputStream frames = new ByteArrayOutputStream();
       frames.write(encodeFrame(HEADERS, END_HEADERS, 1, encodeHeaders(0)));
       byte[] emptyFrame = encodeFrame(DATA, 0, 1, new byte[0]);
-      // 64 MiB hold 524,288 frames.
+      // At 128 bytes each, these would exceed the 64 MiB of one request.
       for (int index = 0; index < 525_000; index++) {
         frames.write(emptyFrame);
       }
 
-      assertThat(sendAndCountResets(socket, frames)).isPositive();
+      assertThat(sendAndCountResets(socket, frames)).isZero();
     }
   }
 

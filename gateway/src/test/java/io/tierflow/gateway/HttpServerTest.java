@@ -77,7 +77,6 @@ class HttpServerTest {
                 null,
                 null,
                 List.of(),
-                List.of(),
                 GrpcAuthorizer.ALLOW_ALL,
                 List.of(echo),
                 filter));

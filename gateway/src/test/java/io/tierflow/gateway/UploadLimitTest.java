@@ -109,7 +109,6 @@ class UploadLimitTest {
             null,
             null,
             List.of(),
-            List.of(),
             GrpcAuthorizer.ALLOW_ALL,
             List.of(silentRoute),
             _ -> null);

@@ -238,7 +238,6 @@ public final class NodeProcess {
             security == null ? null : security.httpContext(),
             List.of(
                 AdminService.createService(context.loop(), core), monitoring.getHealthService()),
-            security == null ? List.of() : List.of(security.accessControl()),
             security == null ? GrpcAuthorizer.ALLOW_ALL : security.accessControl(),
             Stream.concat(monitoring.createRoutes().stream(), ConsoleFiles.createRoutes().stream())
                 .toList(),

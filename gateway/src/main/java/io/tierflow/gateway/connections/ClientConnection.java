@@ -33,10 +33,22 @@ public final class ClientConnection {
   /** Records that a call on {@code channel} had a valid token. Call on the channel's loop. */
   public static void markAuthenticated(Channel channel) {
     ClientConnection connection = channel.attr(KEY).get();
-    if (connection != null && !connection.isAuthenticated) {
-      connection.isAuthenticated = true;
-      connection.authenticationListener.accept(connection);
+    if (connection != null) {
+      connection.markAuthenticated();
     }
+  }
+
+  /** Like {@link #markAuthenticated(Channel)}. */
+  public void markAuthenticated() {
+    if (!isAuthenticated) {
+      isAuthenticated = true;
+      authenticationListener.accept(this);
+    }
+  }
+
+  /** A limiter must have admitted {@code channel}. */
+  public static ClientConnection get(Channel channel) {
+    return channel.attr(KEY).get();
   }
 
   /** Returns whether a limiter has admitted {@code channel}, and no call has had a valid token. */
@@ -63,7 +75,7 @@ public final class ClientConnection {
    * Returns whether the node reaches no serving partition. A failed call must then retire its
    * connection, because a load balancer sends only new connections to another node.
    */
-  boolean isNodeIsolated() {
+  public boolean isNodeIsolated() {
     return !healthSource.get().hasAnyEngine();
   }
 
@@ -77,7 +89,7 @@ public final class ClientConnection {
     return connection;
   }
 
-  void countCalls(int difference) {
+  public void countCalls(int difference) {
     if (callCount.addAndGet(difference) == 0) {
       idleSinceNanos = System.nanoTime();
     }

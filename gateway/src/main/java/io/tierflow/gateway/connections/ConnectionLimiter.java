@@ -1,20 +1,12 @@
 package io.tierflow.gateway.connections;
 
-import io.grpc.Attributes;
-import io.grpc.Grpc;
-import io.grpc.Metadata;
-import io.grpc.ServerStreamTracer;
-import io.grpc.Status;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tierflow.gateway.call.ClusterHealth;
-import java.net.SocketAddress;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,20 +18,16 @@ import org.slf4j.LoggerFactory;
  * calls in progress. Connections that have not presented a token have a lower limit, at which a new
  * one replaces the oldest. Thread-safe.
  */
-public final class ConnectionLimiter extends ServerStreamTracer.Factory {
+public final class ConnectionLimiter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
   private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
 
   /** Bounds the work of one accept. The next search continues where this one has ended. */
   private static final int MAX_SEARCHED_COUNT = 1024;
 
-  /** gRPC identifies the connection of a call only by its addresses. */
-  private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
-
   private final int maxCount;
   private final int maxAnonymousCount;
   private final Supplier<ClusterHealth> healthSource;
-  private final Map<Addresses, ClientConnection> connectionByAddresses = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final SequencedSet<ClientConnection> connections = new LinkedHashSet<>();
@@ -80,39 +68,6 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
     };
   }
 
-  @Override
-  public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
-    return new ServerStreamTracer() {
-      private @Nullable ClientConnection connection;
-
-      @Override
-      public void serverCallStarted(ServerCallInfo<?, ?> call) {
-        connection = findConnection(call.getAttributes());
-        if (connection != null) {
-          connection.countCalls(1);
-        }
-      }
-
-      @Override
-      public void streamClosed(Status status) {
-        if (connection != null) {
-          connection.countCalls(-1);
-          if (!status.isOk() && connection.isNodeIsolated()) {
-            connection.closeGracefully();
-          }
-        }
-      }
-    };
-  }
-
-  /** Returns the connection of a gRPC call with {@code attributes}, or null if it is closed. */
-  public @Nullable ClientConnection findConnection(Attributes attributes) {
-    return connectionByAddresses.get(
-        new Addresses(
-            attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-            attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
-  }
-
   private synchronized boolean admitChannel(Channel channel) {
     if (connections.size() >= maxCount) {
       logLimit();
@@ -132,10 +87,8 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
     ClientConnection connection =
         ClientConnection.attachTo(channel, this::removeAnonymous, healthSource);
     anonymousConnections.add(connection);
-    Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
     connections.add(connection);
-    connectionByAddresses.put(addresses, connection);
-    channel.closeFuture().addListener(_ -> removeConnection(addresses, connection));
+    channel.closeFuture().addListener(_ -> removeConnection(connection));
     return true;
   }
 
@@ -149,10 +102,9 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
     anonymousConnections.remove(connection);
   }
 
-  private synchronized void removeConnection(Addresses addresses, ClientConnection connection) {
+  private synchronized void removeConnection(ClientConnection connection) {
     removeAnonymous(connection);
     connections.remove(connection);
-    connectionByAddresses.remove(addresses, connection);
   }
 
   /** Returns the connection that has been idle for longest among those searched. */

@@ -12,7 +12,7 @@ public interface GrpcAuthorizer {
   String HEALTH_SERVICE_NAME = "grpc.health.v1.Health";
 
   /**
-   * Returns OK, or the refusal. Its description must be printable ASCII without a percent sign.
+   * Returns OK, or the refusal.
    *
    * @param serviceName null if the call's path names no service
    * @param authorization the Authorization header, or null

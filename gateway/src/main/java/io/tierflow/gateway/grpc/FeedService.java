@@ -8,6 +8,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.tierflow.gateway.api.CoreBridge;
 import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
+import io.tierflow.gateway.grpc.transport.GrpcCall;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,7 +40,8 @@ public final class FeedService {
 
   public ServerServiceDefinition createDefinition() {
     return ServerServiceDefinition.builder(SERVICE_NAME)
-        .addMethod(PUBLISH_MESSAGES, (call, headers) -> openStream(call))
+        .addMethod(
+            PUBLISH_MESSAGES, (call, _) -> openStream((GrpcCall<MessageBatch, BatchResult>) call))
         .build();
   }
 
@@ -48,7 +50,7 @@ public final class FeedService {
     streams.forEach(FeedStream::requestStop);
   }
 
-  private ServerCall.Listener<MessageBatch> openStream(ServerCall<MessageBatch, BatchResult> call) {
+  private ServerCall.Listener<MessageBatch> openStream(GrpcCall<MessageBatch, BatchResult> call) {
     if (streams.size() >= MAX_STREAMS) {
       GrpcCalls.sendStatus(
           call, Status.Code.RESOURCE_EXHAUSTED, "A node serves at most " + MAX_STREAMS + " feeds");

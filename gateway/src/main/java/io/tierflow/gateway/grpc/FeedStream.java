@@ -10,6 +10,7 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
 import io.tierflow.gateway.feed.MessageResult;
+import io.tierflow.gateway.grpc.transport.GrpcCall;
 import io.tierflow.gateway.validation.Commands;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.protocol.schema.Request;
@@ -58,7 +59,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
 
   private final CoreBridge bridge;
   private final ReplyQueue replies;
-  private final ServerCall<MessageBatch, BatchResult> call;
+  private final GrpcCall<MessageBatch, BatchResult> call;
   private final Consumer<FeedStream> endListener;
   private final OrderedPublisher publisher;
   private final Deque<Batch> batches = new ArrayDeque<>();
@@ -72,7 +73,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
 
   FeedStream(
       CoreBridge bridge,
-      ServerCall<MessageBatch, BatchResult> call,
+      GrpcCall<MessageBatch, BatchResult> call,
       AtomicLong totalPendingBytes,
       Consumer<FeedStream> endListener) {
     this.totalPendingBytes = totalPendingBytes;
@@ -85,7 +86,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
     publisher =
         new OrderedPublisher(
             bridge.getLoop(), RANDOM.nextLong(), () -> replies.addReply(() -> endStream(failure)));
-    MessageLimiter.setRefusalListener(this::endStream);
+    call.setRefusalListener(this::endStream);
     call.sendHeaders(new Metadata());
   }
 
@@ -96,12 +97,8 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
   }
 
   @Override
-  public void onMessage(@Nullable MessageBatch messages) {
+  public void onMessage(MessageBatch messages) {
     isReading = false;
-    if (messages == null) {
-      endStream(Status.INVALID_ARGUMENT.withDescription(RequestParsing.INVALID_STREAM_REQUEST));
-      return;
-    }
     if (messages.getMessagesCount() > MAX_BATCH_MESSAGES) {
       endStream(
           Status.INVALID_ARGUMENT.withDescription(
@@ -179,7 +176,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
     }
     if (endStatus != null && batches.isEmpty()) {
       isClosed = true;
-      call.close(endStatus, new Metadata());
+      call.close(endStatus);
     } else if (endStatus == null && !isReading && isWindowOpen() && call.isReady()) {
       isReading = true;
       call.request(1);

@@ -22,18 +22,18 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobTimeoutResponse;
 import io.grpc.MethodDescriptor;
-import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.ReplyQueue;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
-import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.deployment.DecisionCalls;
 import io.tierflow.gateway.deployment.Deployer;
 import io.tierflow.gateway.deployment.DeploymentResponses;
 import io.tierflow.gateway.deployment.ResourceApi;
+import io.tierflow.gateway.grpc.transport.GrpcCall;
 import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Request;
@@ -53,12 +53,10 @@ public final class GatewayService {
   private final ClientApi api;
   private final Deployer deployer;
   private final DecisionCalls decisions;
-  private final ConnectionLimiter connections;
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(GatewayGrpc.SERVICE_NAME);
 
-  public GatewayService(ClientApi api, ResourceApi resources, ConnectionLimiter connections) {
-    this.connections = connections;
+  public GatewayService(ClientApi api, ResourceApi resources) {
     this.api = api;
     deployer = resources.deployer();
     decisions = resources.decisions();
@@ -91,9 +89,7 @@ public final class GatewayService {
     addMethod(GatewayGrpc.getDeleteResourceMethod(), this::deleteResource);
     addMethod(GatewayGrpc.getEvaluateDecisionMethod(), this::evaluateDecision);
     addMethod(GatewayGrpc.getCreateProcessInstanceMethod(), this::createInstance);
-    service.addMethod(
-        GatewayGrpc.getCreateProcessInstanceWithResultMethod(),
-        GrpcCalls.preventNodeRetries(GrpcCalls.createHandler(this::createWithResult)));
+    addMethod(GatewayGrpc.getCreateProcessInstanceWithResultMethod(), this::createWithResult);
     addMethod(GatewayGrpc.getTopologyMethod(), (request, options, call) -> sendTopology(call));
     addMethod(
         GatewayGrpc.getDeployResourceMethod(),
@@ -109,15 +105,10 @@ public final class GatewayService {
 
   private void addJobMethods() {
     service.addMethod(
-        GatewayGrpc.getActivateJobsMethod(),
-        (call, headers) ->
-            new JobCalls.PollListener(
-                api, call, connections.findConnection(call.getAttributes()), headers));
+        GatewayGrpc.getActivateJobsMethod(), (call, _) -> new JobCalls.PollListener(api, call));
     service.addMethod(
         GatewayGrpc.getStreamActivatedJobsMethod(),
-        (call, headers) ->
-            new JobCalls.StreamListener(
-                api, call, connections.findConnection(call.getAttributes()), headers));
+        (call, _) -> new JobCalls.StreamListener(api, call));
     addCommand(
         GatewayGrpc.getCompleteJobMethod(),
         Commands::completeJob,
@@ -192,7 +183,7 @@ public final class GatewayService {
   private void createInstance(
       CreateProcessInstanceRequest request,
       CallOptions options,
-      ServerCall<?, CreateProcessInstanceResponse> call) {
+      GrpcCall<?, CreateProcessInstanceResponse> call) {
     api.createInstance(
         Commands.createInstance(request, List.of()),
         false,
@@ -203,7 +194,7 @@ public final class GatewayService {
   private void createWithResult(
       CreateProcessInstanceWithResultRequest request,
       CallOptions options,
-      ServerCall<?, CreateProcessInstanceWithResultResponse> call) {
+      GrpcCall<?, CreateProcessInstanceWithResultResponse> call) {
     long timeoutMillis =
         Math.min(
             options.timeoutMillis(), ClientApi.getResultTimeoutMillis(request.getRequestTimeout()));
@@ -211,14 +202,23 @@ public final class GatewayService {
         Commands.createInstance(request.getRequest(), request.getFetchVariablesList()),
         true,
         options.withTimeoutMillis(timeoutMillis),
-        result -> GrpcCalls.sendResult(call, result, Responses::describeResult));
+        result -> {
+          if (GrpcCalls.getCode(result) == Status.Code.DEADLINE_EXCEEDED
+              && GrpcCalls.isNodeClient(call)) {
+            // That SDK repeats a call without limit after this status, and each repeat would start
+            // another instance.
+            GrpcCalls.sendStatus(call, Status.Code.INTERNAL, result.response().getErrorMessage());
+          } else {
+            GrpcCalls.sendResult(call, result, Responses::describeResult);
+          }
+        });
   }
 
   private <R> void deployResources(
       DeployResourceRequest request,
       boolean keepsUnchangedVersions,
       CallOptions options,
-      ServerCall<?, R> call,
+      GrpcCall<?, R> call,
       Function<Deployment, R> translation) {
     ReplyQueue replies = api.getReplyQueue();
     deployer.deployResources(
@@ -234,7 +234,7 @@ public final class GatewayService {
   private void deleteResource(
       DeleteResourceRequest request,
       CallOptions options,
-      ServerCall<?, DeleteResourceResponse> call) {
+      GrpcCall<?, DeleteResourceResponse> call) {
     DeleteResourceResponse deleted =
         DeleteResourceResponse.newBuilder()
             .setResourceKey(Long.toString(request.getResourceKey()))
@@ -249,7 +249,7 @@ public final class GatewayService {
   private void evaluateDecision(
       EvaluateDecisionRequest request,
       CallOptions options,
-      ServerCall<?, EvaluateDecisionResponse> call) {
+      GrpcCall<?, EvaluateDecisionResponse> call) {
     decisions.evaluateDecision(
         request,
         options,
@@ -263,7 +263,7 @@ public final class GatewayService {
                     : failure));
   }
 
-  private void sendTopology(ServerCall<?, TopologyResponse> call) {
+  private void sendTopology(GrpcCall<?, TopologyResponse> call) {
     api.getTopology(
         topology -> GrpcCalls.sendResponse(call, topology),
         failure -> GrpcCalls.sendFailure(call, failure));

@@ -1,101 +1,63 @@
 package io.tierflow.gateway.grpc;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.grpc.Context;
-import io.grpc.Deadline;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.grpc.transport.GrpcCall;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Function;
 
 /** What all gRPC methods share: options, statuses and the handling of a single request. */
 final class GrpcCalls {
-  static final Metadata.Key<String> IDEMPOTENCY_KEY =
-      Metadata.Key.of(CallOptions.IDEMPOTENCY_KEY, Metadata.ASCII_STRING_MARSHALLER);
-  private static final Metadata.Key<String> USER_AGENT =
-      Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
+  private static final AsciiString IDEMPOTENCY_KEY =
+      AsciiString.cached(CallOptions.IDEMPOTENCY_KEY);
 
   /** The gateway answers this long before a deadline, so that the client learns the outcome. */
   private static final long MAX_DEADLINE_MARGIN_MILLIS = 200;
 
-  /** A status travels in a header, and clients accept 8 KiB of headers with percent-encoding. */
-  private static final int MAX_DESCRIPTION_BYTES = 2000;
-
   /** Handles the one request of a call. May throw InvalidRequestException. */
   interface RequestHandler<Q, R> {
-    void handleRequest(Q request, CallOptions options, ServerCall<Q, R> call);
+    void handleRequest(Q request, CallOptions options, GrpcCall<Q, R> call);
   }
 
   private GrpcCalls() {}
 
   static <Q, R> ServerCallHandler<Q, R> createHandler(RequestHandler<Q, R> handler) {
-    return (call, headers) ->
-        new SingleRequestListener<Q, R>(call) {
+    return (serverCall, _) ->
+        new SingleRequestListener<Q, R>(serverCall) {
           @Override
           void handleRequest(Q request) {
-            handler.handleRequest(
-                request,
-                new CallOptions(
-                    getTimeoutMillis(), headers.get(IDEMPOTENCY_KEY), call::isCancelled),
-                call);
+            handler.handleRequest(request, getOptions(call), call);
           }
         };
   }
 
-  /**
-   * Replaces DEADLINE_EXCEEDED by INTERNAL for Node.js clients. Their SDK repeats a call without
-   * limit after that status, and each repeat of a creation starts another instance.
-   */
-  static <Q, R> ServerCallHandler<Q, R> preventNodeRetries(ServerCallHandler<Q, R> handler) {
-    return (call, headers) -> {
-      if (!isNodeClient(headers)) {
-        return handler.startCall(call, headers);
-      }
-      return handler.startCall(
-          new SimpleForwardingServerCall<>(call) {
-            @Override
-            public void close(Status status, Metadata trailers) {
-              super.close(
-                  status.getCode() == Status.Code.DEADLINE_EXCEEDED
-                      ? Status.INTERNAL.withDescription(status.getDescription())
-                      : status,
-                  trailers);
-            }
-          },
-          headers);
-    };
+  static boolean isNodeClient(GrpcCall<?, ?> call) {
+    return String.valueOf(call.getHeader(HttpHeaderNames.USER_AGENT)).contains("grpc-node-js");
   }
 
-  static boolean isNodeClient(Metadata headers) {
-    return String.valueOf(headers.get(USER_AGENT)).contains("grpc-node-js");
+  /** May throw InvalidRequestException. */
+  static CallOptions getOptions(GrpcCall<?, ?> call) {
+    long remainingMillis = Math.max(0, call.getRemainingMillis());
+    return new CallOptions(
+        call.hasDeadline()
+            ? remainingMillis - Math.min(remainingMillis / 10, MAX_DEADLINE_MARGIN_MILLIS)
+            : GatewayCore.MAX_WAIT_MILLIS,
+        call.getHeader(IDEMPOTENCY_KEY),
+        call::isCancelled);
   }
 
-  /** Returns the time that the current call has left. */
-  static long getTimeoutMillis() {
-    Deadline deadline = Context.current().getDeadline();
-    if (deadline == null) {
-      return GatewayCore.MAX_WAIT_MILLIS;
-    }
-    long remainingMillis = Math.max(0, deadline.timeRemaining(MILLISECONDS));
-    return remainingMillis - Math.min(remainingMillis / 10, MAX_DEADLINE_MARGIN_MILLIS);
-  }
-
-  static <R> void sendResponse(ServerCall<?, R> call, R response) {
-    call.sendHeaders(new Metadata());
+  static <R> void sendResponse(GrpcCall<?, R> call, R response) {
     call.sendMessage(response);
-    call.close(Status.OK, new Metadata());
+    call.close(Status.OK);
   }
 
   static <R> void sendResult(
-      ServerCall<?, R> call, CallResult result, Function<Response, R> translation) {
+      GrpcCall<?, R> call, CallResult result, Function<Response, R> translation) {
     if (result.isOk()) {
       sendResponse(call, translation.apply(result.response()));
     } else {
@@ -103,14 +65,12 @@ final class GrpcCalls {
     }
   }
 
-  static void sendFailure(ServerCall<?, ?> call, CallResult failure) {
+  static void sendFailure(GrpcCall<?, ?> call, CallResult failure) {
     sendStatus(call, getCode(failure), failure.response().getErrorMessage());
   }
 
-  static void sendStatus(ServerCall<?, ?> call, Status.Code code, String description) {
-    byte[] bytes = description.getBytes(UTF_8);
-    String shortened = new String(bytes, 0, Math.min(bytes.length, MAX_DESCRIPTION_BYTES), UTF_8);
-    call.close(code.toStatus().withDescription(shortened), new Metadata());
+  static void sendStatus(GrpcCall<?, ?> call, Status.Code code, String description) {
+    call.close(code.toStatus().withDescription(description));
   }
 
   static Status.Code getCode(CallResult result) {

@@ -4,7 +4,6 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
-import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.tierflow.gateway.api.CallOptions;
@@ -30,16 +29,16 @@ final class JobCalls {
     /** The fields that all jobs of this call share. */
     ActivatedJob template = ActivatedJob.getDefaultInstance();
 
-    private final @Nullable ClientConnection connection;
+    private final ClientConnection connection;
     private boolean isUnrecoverableStream;
 
-    WorkerListener(ServerCall<Q, R> call, @Nullable ClientConnection connection) {
+    WorkerListener(ServerCall<Q, R> call) {
       super(call);
-      this.connection = connection;
+      connection = this.call.getConnection();
     }
 
     final void setUnrecoverableStream(boolean isUnrecoverable) {
-      if (connection != null && isUnrecoverable != isUnrecoverableStream) {
+      if (isUnrecoverable != isUnrecoverableStream) {
         isUnrecoverableStream = isUnrecoverable;
         connection.countUnrecoverableStreams(isUnrecoverable ? 1 : -1);
       }
@@ -70,20 +69,16 @@ final class JobCalls {
     public final void retireConnection() {
       // A stream retires its connection only when it ends.
       setUnrecoverableStream(false);
-      if (connection != null) {
-        connection.closeGracefully();
-      }
+      connection.closeGracefully();
     }
 
     final boolean canRetireConnection() {
-      return connection == null || !connection.hasUnrecoverableStream();
+      return !connection.hasUnrecoverableStream();
     }
 
     @Override
     public final void resetConnection() {
-      if (connection != null) {
-        connection.closeChannel();
-      }
+      connection.closeChannel();
     }
   }
 
@@ -91,18 +86,12 @@ final class JobCalls {
       extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
     private final ClientApi api;
     private final boolean isNodeClient;
-    private final @Nullable String idempotencyKey;
     private volatile boolean mayStartNodeWorker;
 
-    PollListener(
-        ClientApi api,
-        ServerCall<ActivateJobsRequest, ActivateJobsResponse> call,
-        @Nullable ClientConnection connection,
-        Metadata headers) {
-      super(call, connection);
+    PollListener(ClientApi api, ServerCall<ActivateJobsRequest, ActivateJobsResponse> call) {
+      super(call);
       this.api = api;
-      isNodeClient = GrpcCalls.isNodeClient(headers);
-      idempotencyKey = headers.get(GrpcCalls.IDEMPOTENCY_KEY);
+      isNodeClient = GrpcCalls.isNodeClient(this.call);
     }
 
     /**
@@ -125,8 +114,7 @@ final class JobCalls {
     void handleRequest(ActivateJobsRequest request) {
       template = Responses.createJobTemplate(request.getType(), request.getWorker());
       mayStartNodeWorker = isNodeClient && request.getRequestTimeout() < 0;
-      CallOptions options =
-          new CallOptions(GrpcCalls.getTimeoutMillis(), idempotencyKey, call::isCancelled);
+      CallOptions options = GrpcCalls.getOptions(call);
       worker = api.pollJobs(request, options.timeoutMillis(), options, this);
     }
 
@@ -139,7 +127,7 @@ final class JobCalls {
       ActivateJobsResponse.Builder response = ActivateJobsResponse.newBuilder();
       jobs.forEach(job -> response.addJobs(Responses.describeJob(template, job)));
       if (jobs.isEmpty()) {
-        call.close(Status.OK, new Metadata());
+        call.close(Status.OK);
       } else {
         GrpcCalls.sendResponse(call, response.build());
         source.reportBuffered(jobs, false);
@@ -150,19 +138,14 @@ final class JobCalls {
   static final class StreamListener
       extends WorkerListener<StreamActivatedJobsRequest, ActivatedJob> {
     private final ClientApi api;
-    private boolean hasSentHeaders;
 
     private final boolean canReconnect;
 
-    StreamListener(
-        ClientApi api,
-        ServerCall<StreamActivatedJobsRequest, ActivatedJob> call,
-        @Nullable ClientConnection connection,
-        Metadata headers) {
-      super(call, connection);
+    StreamListener(ClientApi api, ServerCall<StreamActivatedJobsRequest, ActivatedJob> call) {
+      super(call);
       this.api = api;
       // The Node.js SDK only logs the end of a stream.
-      canReconnect = !GrpcCalls.isNodeClient(headers);
+      canReconnect = !GrpcCalls.isNodeClient(this.call);
     }
 
     @Override
@@ -184,10 +167,6 @@ final class JobCalls {
       if (call.isCancelled()) {
         source.returnJobs(jobs);
         return;
-      }
-      if (!hasSentHeaders) {
-        hasSentHeaders = true;
-        call.sendHeaders(new Metadata());
       }
       jobs.forEach(job -> call.sendMessage(Responses.describeJob(template, job)));
       if (!call.isReady()) {

@@ -2,17 +2,14 @@ package io.tierflow.gateway.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
+import io.tierflow.gateway.connections.Listener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -36,7 +33,6 @@ public final class HttpServer {
   /** A stopping server waits this long for clients to read the 503 on their idle connections. */
   private static final long LINGER_NANOS = 300_000_000;
 
-  private static final int ACCEPT_BACKLOG = 4096;
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1\\])(:\\d+)?");
 
@@ -52,8 +48,7 @@ public final class HttpServer {
   private volatile boolean isLoopback;
   private volatile boolean isAccepting = true;
   private volatile boolean isKeepingConnections = true;
-  private @Nullable Channel listener;
-  private int port;
+  private @Nullable Listener listener;
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile long stoppedNanos;
 
@@ -80,34 +75,16 @@ public final class HttpServer {
 
   public void bind(InetSocketAddress address, ConnectionLimiter limiter) throws IOException {
     isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(ioThreads)
-            .channel(EpollServerSocketChannel.class)
-            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatching.createAllocator())
-            .handler(limiter.createAcceptHandler())
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    addHandlers(channel);
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(binding.cause());
-    }
-    listener = binding.channel();
-    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    listener =
+        Listener.bind(
+            new ServerBootstrap().group(ioThreads),
+            address,
+            sslContext,
+            limiter,
+            this::addHandlers);
   }
 
   private void addHandlers(Channel channel) {
-    if (sslContext != null) {
-      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
-    }
     HttpConnection connection = new HttpConnection(this, channel);
     channel
         .pipeline()
@@ -123,7 +100,7 @@ public final class HttpServer {
   }
 
   public int getPort() {
-    return port;
+    return listener == null ? 0 : listener.getPort();
   }
 
   /**
@@ -145,7 +122,7 @@ public final class HttpServer {
     retireConnections();
     isAccepting = false;
     if (listener != null) {
-      listener.close().awaitUninterruptibly();
+      listener.close();
     }
     stoppedNanos = System.nanoTime();
     connections.forEach(HttpConnection::refuseNextCall);

@@ -2,153 +2,96 @@ package io.tierflow.gateway.shedding;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Connection;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.util.AsciiString;
+import io.netty.buffer.ByteBufUtil;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.routing.AdmissionGates;
 import io.tierflow.gateway.routing.RoutingFailures;
 import io.tierflow.protocol.Slots;
+import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between the HTTP/2 decoder of one connection and gRPC. It holds the headers of a
- * publication or a creation until the first DATA frame, and then either passes both on or refuses
- * the call. A gRPC call costs several kilobytes and most of a message's time on this thread, even
- * if it is refused. See journal/load-shedding.md.
+ * Refuses the excess publications and creations of one connection on their first DATA frame, before
+ * they are parsed. See journal/load-shedding.md.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // The encoder closes the connection if a write fails.
-final class CallShedder extends Http2FrameListenerDecorator {
-  private static final AsciiString PUBLICATION = getPath(GatewayGrpc.getPublishMessageMethod());
-  private static final AsciiString CREATION = getPath(GatewayGrpc.getCreateProcessInstanceMethod());
-  private static final AsciiString CREATION_WITH_RESULT =
-      getPath(GatewayGrpc.getCreateProcessInstanceWithResultMethod());
+public final class CallShedder {
+  private static final Status OVERLOAD_REFUSAL = createStatus(RoutingFailures.OVERLOADED);
+  private static final Status SIZE_REFUSAL = createStatus(RoutingFailures.TOO_MANY_LARGE_CALLS);
 
-  private static final Http2Headers OVERLOAD_REFUSAL = createTrailers(RoutingFailures.OVERLOADED);
-  private static final Http2Headers SIZE_REFUSAL =
-      createTrailers(RoutingFailures.TOO_MANY_LARGE_CALLS);
+  /** A compression flag and a length precede each message. */
+  private static final int MESSAGE_PREFIX_BYTES = 5;
 
-  /** A stream that gRPC does not know, unlike those that have no state. */
-  private sealed interface StreamState {}
+  /** Clients write the name and the key first. */
+  private static final int MAX_SEARCHED_BYTES = 1 << 10;
 
-  /** {@code sentNanos} is the latest time at which the client can have sent the headers. */
-  private record Held(Http2Headers headers, boolean isPublication, long sentNanos)
-      implements StreamState {}
+  private static final int CORRELATION_KEY_TAG =
+      PublishMessageRequest.CORRELATIONKEY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-  private enum Refused implements StreamState {
-    INSTANCE
+  /** Only the calls that add work are refused here. */
+  public enum CallKind {
+    PUBLICATION,
+    CREATION,
+    OTHER
   }
 
-  private final Http2ConnectionHandler handler;
   private final AdmissionGates gates;
-  private final Http2Connection.PropertyKey stateKey;
+  private final LongConsumer pingSender;
   private final ConnectionDelay delay = new ConnectionDelay(System.nanoTime());
 
-  CallShedder(Http2ConnectionHandler handler, AdmissionGates gates) {
-    super(handler.decoder().frameListener());
-    this.handler = handler;
+  /** {@code pingSender} sends a PING with the given payload. */
+  public CallShedder(AdmissionGates gates, LongConsumer pingSender) {
     this.gates = gates;
-    stateKey = handler.connection().newKey();
+    this.pingSender = pingSender;
   }
 
-  private static Http2Headers createTrailers(CallResult refusal) {
-    return RequestFrames.createTrailers(
-        Status.RESOURCE_EXHAUSTED.withDescription(refusal.response().getErrorMessage()));
-  }
-
-  private static AsciiString getPath(MethodDescriptor<?, ?> method) {
-    return AsciiString.of("/" + method.getFullMethodName());
-  }
-
-  @Override
-  public void onHeadersRead(
-      ChannelHandlerContext context,
-      int streamId,
-      Http2Headers headers,
-      int dependencyId,
-      short weight,
-      boolean isExclusive,
-      int padding,
-      boolean endsStream)
-      throws Http2Exception {
-    Http2Stream stream = handler.connection().stream(streamId);
-    CharSequence path = headers.path();
-    boolean isPublication = PUBLICATION.contentEquals(path);
-    if (!endsStream
-        && (isPublication
-            || CREATION.contentEquals(path)
-            || CREATION_WITH_RESULT.contentEquals(path))) {
-      long nowNanos = System.nanoTime();
-      stream.setProperty(
-          stateKey, new Held(headers, isPublication, nowNanos - delay.getDelayNanos(nowNanos)));
-      if (delay.countCall(nowNanos)) {
-        handler.encoder().writePing(context, false, nowNanos, context.newPromise());
-      }
-    } else {
-      super.onHeadersRead(
-          context, streamId, headers, dependencyId, weight, isExclusive, padding, endsStream);
+  public static CallKind getKind(MethodDescriptor<?, ?> method) {
+    if (method.equals(GatewayGrpc.getPublishMessageMethod())) {
+      return CallKind.PUBLICATION;
     }
+    return method.equals(GatewayGrpc.getCreateProcessInstanceMethod())
+            || method.equals(GatewayGrpc.getCreateProcessInstanceWithResultMethod())
+        ? CallKind.CREATION
+        : CallKind.OTHER;
   }
 
-  @Override
-  public int onDataRead(
-      ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endsStream)
-      throws Http2Exception {
-    Http2Stream stream = handler.connection().stream(streamId);
-    StreamState state = stream.getProperty(stateKey);
-    if (state == null) {
-      return super.onDataRead(context, streamId, data, padding, endsStream);
+  /** Returns the latest time at which the client can have sent the call's headers. */
+  public long countCall(CallKind kind, long nowNanos) {
+    long sentNanos = nowNanos - delay.getDelayNanos(nowNanos);
+    if (kind != CallKind.OTHER && delay.countCall(nowNanos)) {
+      pingSender.accept(nowNanos);
     }
-    if (state instanceof Held held) {
-      boolean hasAllowedSize = gates.tryAdmitSize(RequestFrames.getMessageBytes(data));
-      if (hasAllowedSize && tryAdmit(held, data)) {
-        stream.removeProperty(stateKey);
-        super.onHeadersRead(
-            context,
-            streamId,
-            held.headers,
-            0,
-            Http2CodecUtil.DEFAULT_PRIORITY_WEIGHT,
-            false,
-            0,
-            false);
-        return super.onDataRead(context, streamId, data, padding, endsStream);
-      }
-      stream.setProperty(stateKey, Refused.INSTANCE);
-      handler
-          .encoder()
-          .writeHeaders(
-              context,
-              streamId,
-              hasAllowedSize ? OVERLOAD_REFUSAL : SIZE_REFUSAL,
-              0,
-              true,
-              context.newPromise());
-    }
-    return data.readableBytes() + padding;
+    return sentNanos;
   }
 
-  @Override
-  public void onPingAckRead(ChannelHandlerContext context, long payload) throws Http2Exception {
-    if (!delay.acknowledgePing(payload, System.nanoTime())) {
-      super.onPingAckRead(context, payload);
-    }
+  /** Returns false if {@code payload} is not that of an open PING. */
+  public boolean acknowledgePing(long payload) {
+    return delay.acknowledgePing(payload, System.nanoTime());
   }
 
-  private boolean tryAdmit(Held call, ByteBuf data) {
+  /** Returns the refusal of the call whose first frame is {@code data}, or null to admit it. */
+  public @Nullable Status checkCall(
+      CallKind kind, long sentNanos, long timeoutNanos, long messageBytes, ByteBuf data) {
+    if (kind == CallKind.OTHER) {
+      return null;
+    }
+    if (!gates.tryAdmitSize(messageBytes)) {
+      return SIZE_REFUSAL;
+    }
+    return tryAdmit(kind, sentNanos, timeoutNanos, data) ? null : OVERLOAD_REFUSAL;
+  }
+
+  private boolean tryAdmit(CallKind kind, long sentNanos, long timeoutNanos, ByteBuf data) {
     long nowNanos = System.nanoTime();
-    long delayNanos = nowNanos - call.sentNanos;
-    long timeoutNanos = RequestFrames.parseTimeoutNanos(call.headers);
+    long delayNanos = nowNanos - sentNanos;
     if (gates.isClusterOverloaded()) {
       delay.recordOverload(nowNanos);
     }
@@ -160,12 +103,38 @@ final class CallShedder extends Http2FrameListenerDecorator {
       return true;
     }
     long remainingMillis = NANOSECONDS.toMillis(Math.max(0, timeoutNanos - delayNanos));
-    if (!call.isPublication) {
+    if (kind == CallKind.CREATION) {
       return gates.tryAdmitCreation(
           ThreadLocalRandom.current().nextInt(Slots.COUNT), remainingMillis);
     }
-    String key = RequestFrames.findCorrelationKey(data);
+    String key = findCorrelationKey(data);
     return key == null
         || gates.tryAdmitMessage(Slots.getSlotOfCorrelationKey(key), remainingMillis);
+  }
+
+  /** Returns null unless the first DATA frame of a publication shows its correlation key. */
+  private static @Nullable String findCorrelationKey(ByteBuf data) {
+    int length = Math.min(data.readableBytes() - MESSAGE_PREFIX_BYTES, MAX_SEARCHED_BYTES);
+    if (length <= 0 || data.getByte(data.readerIndex()) != 0) {
+      return null;
+    }
+    CodedInputStream fields =
+        CodedInputStream.newInstance(
+            ByteBufUtil.getBytes(data, data.readerIndex() + MESSAGE_PREFIX_BYTES, length));
+    try {
+      for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
+        if (tag == CORRELATION_KEY_TAG) {
+          return fields.readString();
+        }
+        fields.skipField(tag);
+      }
+      return null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static Status createStatus(CallResult refusal) {
+    return Status.RESOURCE_EXHAUSTED.withDescription(refusal.response().getErrorMessage());
   }
 }

@@ -1,4 +1,4 @@
-/** Refuses excess gRPC calls at the level of HTTP/2 frames, before they cost a call's resources. */
+/** Refuses excess gRPC calls before their requests are parsed. */
 @NullMarked
 package io.tierflow.gateway.shedding;
 

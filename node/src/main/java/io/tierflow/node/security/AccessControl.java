@@ -1,9 +1,5 @@
 package io.tierflow.node.security;
 
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpCall;
@@ -16,9 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which role each gRPC service and HTTP path requires. An unknown one requires OPERATOR.
  */
-public final class AccessControl implements ServerInterceptor, GrpcAuthorizer, HttpFilter {
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+public final class AccessControl implements GrpcAuthorizer, HttpFilter {
   private static final Status UNAUTHENTICATED =
       Status.UNAUTHENTICATED.withDescription(
           "The header 'Authorization: Bearer TOKEN' is missing, or its token is unknown");
@@ -27,18 +21,6 @@ public final class AccessControl implements ServerInterceptor, GrpcAuthorizer, H
 
   AccessControl(Tokens tokens) {
     this.tokens = tokens;
-  }
-
-  @Override
-  public <Q, R> ServerCall.Listener<Q> interceptCall(
-      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Status status =
-        checkCall(call.getMethodDescriptor().getServiceName(), headers.get(AUTHORIZATION));
-    if (status.isOk()) {
-      return next.startCall(call, headers);
-    }
-    call.close(status, new Metadata());
-    return new ServerCall.Listener<>() {};
   }
 
   @Override

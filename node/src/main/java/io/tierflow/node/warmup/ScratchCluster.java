@@ -2,9 +2,6 @@ package io.tierflow.node.warmup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoopGroup;
 import io.tierflow.bpmn.ProcessCache;
@@ -12,7 +9,6 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.ClientServer;
 import io.tierflow.gateway.ClientServerSettings;
 import io.tierflow.gateway.call.GatewaySettings;
-import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.node.monitoring.EventMetrics;
@@ -53,7 +49,7 @@ import org.slf4j.MDC;
 public final class ScratchCluster implements AutoCloseable {
   public static final String HOST = "127.0.0.1";
   static final Metadata.Key<String> SECRET_HEADER =
-      Metadata.Key.of("warm-up-secret", Metadata.ASCII_STRING_MARSHALLER);
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   /** The logging configuration drops the lines of threads that have this key. */
   private static final String LOG_CONTEXT_KEY = "warmUp";
@@ -101,8 +97,10 @@ public final class ScratchCluster implements AutoCloseable {
                 null,
                 null,
                 List.of(),
-                List.of(new SecretCheck()),
-                GrpcAuthorizer.ALLOW_ALL,
+                (_, authorization) ->
+                    secret.equals(authorization)
+                        ? Status.OK
+                        : Status.UNAUTHENTICATED.withDescription("This port is internal"),
                 List.of(),
                 _ -> new HttpReply(403, "text/plain", new byte[0], Map.of())),
             core.getGateway(),
@@ -232,17 +230,5 @@ public final class ScratchCluster implements AutoCloseable {
 
     @Override
     public void setClusterId(long clusterId) {}
-  }
-
-  private final class SecretCheck implements ServerInterceptor {
-    @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(
-        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-      if (secret.equals(headers.get(SECRET_HEADER))) {
-        return next.startCall(call, headers);
-      }
-      call.close(Status.UNAUTHENTICATED.withDescription("This port is internal"), new Metadata());
-      return new ServerCall.Listener<>() {};
-    }
   }
 }

@@ -1,6 +1,6 @@
-package io.tierflow.gateway.http;
+package io.tierflow.gateway.connections;
 
-import static io.tierflow.gateway.http.AcceptBatching.MAX_ACCEPTS_PER_ITERATION;
+import static io.tierflow.gateway.connections.AcceptBatching.MAX_ACCEPTS_PER_ITERATION;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tierflow.gateway.http;
+package io.tierflow.gateway.connections;
 
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
