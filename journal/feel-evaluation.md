@@ -47,6 +47,14 @@ The comparison with feel-engine, run once with 822,356 results, found one differ
 `string` is direct only for a stored number. Integer arithmetic lost its own path without intermediate JSON, which would have evaluated nested decimal
 operands an exponential number of times. The checksum expression above now takes 245 to 558 ns on a busy machine.
 
+### Long lists
+
+A multi-instance of 500 items that looked each up with `parcels[id = parcelId][1]` took over 9.5 s. The list had 22 KB, and direct nodes read lists only up to 8 KB. In the interpreter each lookup
+exceeded the trial's cost, so it ran again on another thread, and its transaction ran again afterwards.
+
+The size limit was meant for values that a node creates. A filter, an index and a projection return parts of their list, so they now read lists of up to 1 MiB. A condition looks up only the entries that it names.
+The budget of an expression no longer counts a direct attempt that gives up. The budget of a set of mappings still does, which is up to a fifth more for a long list that the interpreter has to filter again.
+
 ## Bounding the cost
 
 A timeout would make results depend on load. Instead, a subclass of the interpreter charges each node, and a

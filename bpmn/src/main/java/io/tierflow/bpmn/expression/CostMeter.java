@@ -62,6 +62,11 @@ final class CostMeter implements VariableLookup {
     return spent;
   }
 
+  /** Returns the budget to {@code spentCost}, so that an attempt without a result costs none. */
+  void restoreSpentCost(long spentCost) {
+    spent = spentCost;
+  }
+
   /** Makes the evaluation abort beyond {@code maxCost}, until {@link #endTrial}. */
   void beginTrial(long maxCost) {
     trialLimit = maxCost;

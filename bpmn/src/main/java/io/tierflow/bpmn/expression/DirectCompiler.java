@@ -183,8 +183,7 @@ final class DirectCompiler {
     DirectNode condition =
         filter instanceof Comparison ? translateExpression(filter) : markUnsupported();
     filterDepth--;
-    return new DirectNode.Selection(
-        list, condition, CostMeter.STEP_COST + translatedCount - startCount);
+    return new DirectNode.Selection(list, condition, translatedCount - startCount);
   }
 
   private DirectNode translateCall(DirectFunction function, List<Exp> arguments) {

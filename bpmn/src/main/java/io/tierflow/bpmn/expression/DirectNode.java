@@ -1,7 +1,6 @@
 package io.tierflow.bpmn.expression;
 
 import io.tierflow.bpmn.json.JsonDocuments;
-import io.tierflow.bpmn.json.JsonVariable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +37,7 @@ sealed interface DirectNode {
         return projectItems(DirectContainers.splitList(json, lookup), lookup);
       }
       return RawJson.getType(json) == RawJson.Type.CONTEXT
-          ? RawJson.findProperty(json, name, lookup)
+          ? RawJson.getProperty(json, name, lookup)
           : RawJson.NULL;
     }
 
@@ -50,9 +49,9 @@ sealed interface DirectNode {
         if (RawJson.getType(items.get(index)) != RawJson.Type.CONTEXT) {
           return null;
         }
-        items.set(index, RawJson.findProperty(items.get(index), name, lookup));
+        items.set(index, RawJson.getProperty(items.get(index), name, lookup));
       }
-      return DirectContainers.joinList(items, lookup);
+      return DirectContainers.joinParts(items, lookup);
     }
   }
 
@@ -191,8 +190,6 @@ sealed interface DirectNode {
 
   /** The items for which {@code condition} holds. It sees {@code item} and the item's entries. */
   record Selection(DirectNode list, DirectNode condition, int conditionCost) implements DirectNode {
-    private static final String ITEM_NAME = "item";
-
     @Override
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
       List<byte[]> items = DirectContainers.splitList(list.evaluateJson(lookup), lookup);
@@ -200,17 +197,11 @@ sealed interface DirectNode {
         return null;
       }
       List<byte[]> selected = new ArrayList<>();
+      FilterScope scope = new FilterScope(lookup);
       for (byte[] item : items) {
-        List<JsonVariable> scope = new ArrayList<>();
-        if (RawJson.getType(item) == RawJson.Type.CONTEXT) {
-          scope.addAll(JsonDocuments.splitValidObject(item));
-        }
-        lookup.chargeCost(conditionCost + (long) CostMeter.ITEM_COST * scope.size());
-        if (VariableLookup.of(scope).getVariable(ITEM_NAME) != null) {
-          return null;
-        }
-        scope.add(new JsonVariable(ITEM_NAME, item));
-        byte[] result = condition.evaluateJson(lookup.withOverlay(scope));
+        lookup.chargeCost(conditionCost);
+        scope.setItem(item);
+        byte[] result = condition.evaluateJson(scope);
         if (result == null || RawJson.getType(result) != RawJson.Type.BOOLEAN) {
           return null;
         }
@@ -218,7 +209,7 @@ sealed interface DirectNode {
           selected.add(item);
         }
       }
-      return DirectContainers.joinList(selected, lookup);
+      return DirectContainers.joinParts(selected, lookup);
     }
   }
 

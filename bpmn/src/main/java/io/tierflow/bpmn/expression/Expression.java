@@ -223,8 +223,10 @@ public final class Expression {
       long nowMillis) {
     try {
       meter.chargeCost(syntax.nodeCount());
+      long startCost = meter.getSpentCost();
       byte[] json = direct == null ? null : direct.evaluateJson(meter);
       if (json == null) {
+        meter.restoreSpentCost(startCost);
         return FeelEvaluation.evaluateExpression(syntax, meter, typed, nowMillis);
       }
       meter.chargeCost(CostMeter.getCopyCost(json.length));

@@ -6,6 +6,8 @@ import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonScanner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the scalars of valid raw JSON values without a parser. */
 final class RawJson {
@@ -85,9 +87,13 @@ final class RawJson {
   }
 
   /** Returns the last value of the property {@code name}, or JSON null if there is none. */
-  static byte[] findProperty(byte[] object, String name, VariableLookup lookup) {
+  static byte[] getProperty(byte[] object, String name, VariableLookup lookup) {
+    return Objects.requireNonNullElse(findProperty(object, name, lookup), NULL);
+  }
+
+  static byte @Nullable [] findProperty(byte[] object, String name, VariableLookup lookup) {
     lookup.chargeCost(CostMeter.getScanCost(object.length));
-    byte[] value = NULL;
+    byte[] value = null;
     for (JsonScanner properties = new JsonScanner(object, 0); properties.advance(); ) {
       lookup.chargeCost(1);
       if (properties.decodeName().equals(name)) {

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.camunda.feel.context.Context;
 import org.camunda.feel.syntaxtree.Val;
 import org.camunda.feel.syntaxtree.ValContext;
@@ -187,6 +189,23 @@ class DirectEvaluationTest {
             DirectCompiler.compileExpression(FeelSyntax.parse(source))
                 .evaluateJson(VariableLookup.of(JsonDocuments.splitObject(variables))))
         .isNotNull();
+  }
+
+  @Test
+  void findsAnItemOfALongListWithoutADetachedEvaluation() throws Exception {
+    String parcels =
+        IntStream.range(0, 1_000)
+            .mapToObj(id -> "{\"id\":%d,\"barcode\":\"b-%d\",\"weight\":1}".formatted(id, id))
+            .collect(Collectors.joining(",", "[", "]"));
+    VariableLookup variables =
+        VariableLookup.of(
+            JsonDocuments.splitObject(
+                ("{\"parcelId\":999,\"parcels\":" + parcels + "}").getBytes(UTF_8)));
+    CostMeter meter = new CostMeter(variables);
+
+    assertThat(Expression.parse("=parcels[id = parcelId][1].barcode").evaluateString(meter, 0))
+        .isEqualTo("b-999");
+    assertThat(meter.getSpentCost()).isLessThan(Expression.MAX_TRIAL_COST);
   }
 
   @Test
