@@ -10,9 +10,12 @@ although B's machine held the token of the later state. With a restart instead o
 **Fix.** The token stores the disk's id, and is evidence against every state of that disk other than the one that it followed. It keeps the id and position of that state, so that
 restoring the latest directory, which the refusal proposes, ends the finding.
 
+The tester then lost the finding by restoring the same copy twice, by a wipe before the restore, and by a reboot after it. The first fix covered only the first, since it dropped the finding
+at a start on another disk. The token now keeps it until some disk has caught up, and the old disk stores it too.
+
 | Option | Verdict |
 | --- | --- |
 | Compare only the log positions | An old copy that has grown elsewhere passes, and so does a longer one of an abandoned history |
 | **Any other state counts as old** | Chosen. A current disk that moves away and back, without a reboot of the first machine, is refused too. It needs the other voters, or `--accept-data-loss` |
 
-**Test.** `FreshnessTokenTest.confirmDiskIsRefusedForACopyFromBeforeARebootUntilTheLatestDiskReturns`; the patch `token-earlier-boot`.
+**Test.** `FreshnessTokenTest.confirmDiskIsRefusedForACopyFromBeforeARebootUntilTheLatestDiskReturns` and `evidenceAgainstACopyOutlastsRestoresAWipeAndAReboot`; the patch `token-earlier-boot`.

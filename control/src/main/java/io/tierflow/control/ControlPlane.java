@@ -98,7 +98,7 @@ public final class ControlPlane {
   public void start(Runnable onReplicasAllowed) {
     settings.initialMembers().forEach(channel::setPeerAddress);
     copy.loadFiles(
-        token.getLocationId(),
+        token,
         () -> {
           bootstrap.checkReplicationFactor();
           if (!copy.isInitialized()) {
@@ -172,7 +172,7 @@ public final class ControlPlane {
    * Whether the token or the record knows a later state of the disk, or the record another disk.
    */
   public boolean isDiskOutdated() {
-    return token.isDiskOutdated() || heartbeats.isDiskOutdated();
+    return token.isDiskOutdated() || copy.wasDiskFoundOutdated() || heartbeats.isDiskOutdated();
   }
 
   /** Whether the disk has had a token at another location, and has not caught up since. */

@@ -16,7 +16,8 @@ record DiskHistory(ProcessHistory stored, boolean isComplete, long locationId) {
   private static final int MAX_ID_COUNT = 1_000;
 
   /** Adds the running process to the file. Blocks. */
-  static DiskHistory recordStart(MetadataFiles files, long processId, long locationId) {
+  static DiskHistory recordStart(MetadataFiles files, long processId, FreshnessToken token) {
+    long locationId = token.getLocationId();
     ProcessHistory loaded = files.loadHistory();
     ProcessHistory previous =
         Objects.requireNonNullElse(loaded, ProcessHistory.getDefaultInstance());
@@ -24,6 +25,7 @@ record DiskHistory(ProcessHistory stored, boolean isComplete, long locationId) {
         ProcessHistory.newBuilder()
             .addAllProcessIds(appendId(previous.getProcessIdsList(), processId))
             .addAllTokenLocationIds(appendId(previous.getTokenLocationIdsList(), locationId))
+            .setIsOutdated(previous.getIsOutdated() || token.isDiskOutdated())
             .build();
     files.saveHistory(stored);
     return new DiskHistory(stored, loaded != null, locationId);

@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.MetadataDelta;
 import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +62,9 @@ final class MetadataCopy {
 
   private record Loaded(MetadataFiles.Contents contents, DiskHistory history) {}
 
-  void loadFiles(long tokenLocationId, Runnable onLoaded) {
+  void loadFiles(FreshnessToken token, Runnable onLoaded) {
     diskExecutor.submit(
-        () ->
-            new Loaded(
-                files.loadContents(), DiskHistory.recordStart(files, processId, tokenLocationId)),
+        () -> new Loaded(files.loadContents(), DiskHistory.recordStart(files, processId, token)),
         result -> {
           MetadataFiles.Contents contents = result.contents();
           history = result.history();
@@ -92,6 +91,11 @@ final class MetadataCopy {
 
   boolean lacksProcess(long id) {
     return history != null && history.lacksProcess(id);
+  }
+
+  /** Unlike the token's own finding, this one outlasts a reboot. */
+  boolean wasDiskFoundOutdated() {
+    return history != null && history.stored().getIsOutdated();
   }
 
   /** See {@link DiskHistory#hasMoved}. Also true while that is unknown. */

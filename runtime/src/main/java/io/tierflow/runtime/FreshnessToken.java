@@ -31,9 +31,10 @@ public final class FreshnessToken {
     SYNCED_POSITION(24),
     IS_METADATA_CURRENT(32),
     DISK_ID(40),
-    /** The id and the position of a token whose disk an older copy has replaced. */
+    /** These describe the last token whose state is no longer on the disk. */
     LOST_ID(48),
-    LOST_POSITION(56);
+    LOST_POSITION(56),
+    LOST_DISK_ID(64);
 
     final long offset;
 
@@ -96,11 +97,13 @@ public final class FreshnessToken {
       boolean restoresLostState =
           stored.tokenId() == readField(Field.LOST_ID)
               && recoveredPosition >= readField(Field.LOST_POSITION);
-      if (diskId != readField(Field.DISK_ID) || (isDiskOutdated() && restoresLostState)) {
+      boolean hasLostState = readField(Field.LOST_ID) != 0;
+      if (hasLostState && restoresLostState) {
         markDiskCaughtUp();
-      } else if (!isDiskOutdated() && !(isOwnDisk && isComplete)) {
+      } else if (!hasLostState && !(isOwnDisk && isComplete)) {
         // A copy from before a reboot has another token id, and is no less outdated.
         writeField(Field.LOST_POSITION, readField(Field.SYNCED_POSITION));
+        writeField(Field.LOST_DISK_ID, readField(Field.DISK_ID));
         writeField(Field.LOST_ID, getId());
       }
       writeField(Field.ID, 0);
@@ -147,7 +150,8 @@ public final class FreshnessToken {
    * since. That includes a disk that has run elsewhere meanwhile, which may have been an old copy.
    */
   public boolean isDiskOutdated() {
-    return readField(Field.LOST_ID) != 0;
+    return readField(Field.LOST_ID) != 0
+        && readField(Field.LOST_DISK_ID) == readField(Field.DISK_ID);
   }
 
   public void markDiskCaughtUp() {

@@ -173,6 +173,28 @@ class FreshnessTokenTest {
   }
 
   @Test
+  void evidenceAgainstACopyOutlastsRestoresAWipeAndAReboot() {
+    startCluster(3);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    scenario.isolateMachine(nodeC);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeA.stop(Termination.KILL);
+    MachineDisk disk = nodeB.getDisk();
+    Runnable restore = () -> disk.restoreFrom(backup);
+
+    for (Runnable change :
+        List.<Runnable>of(restore, restore, disk::wipe, restore, disk::discardToken)) {
+      nodeB.stop(Termination.KILL);
+      change.run();
+      nodeB.start();
+      scenario.runForMillis(2_000);
+
+      assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+          .containsAnyOf("is older than the node's last run", "runs on a new disk");
+    }
+  }
+
+  @Test
   void copyThatHasGrownOnAnotherMachineIsNotTrusted() {
     startCluster(3);
     MachineDisk backup = nodeB.getDisk().createCopy();
