@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /** A leader session whose entries commit after 1 ms and apply after 10 ms, unless it is held. */
-final class FakeSession implements LeaderSession {
+class FakeSession implements LeaderSession {
   final SimulatedKeyValueStore store;
   long applyDelayNanos = 10_000_000;
 

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A key-value store in memory that can lose its unflushed writes. */
-public final class SimulatedKeyValueStore extends SortedRecords implements KeyValueStore {
+public class SimulatedKeyValueStore extends SortedRecords implements KeyValueStore {
   /** Like the real store, this one flushes by itself when its buffer is full. */
   private static final int MAX_UNFLUSHED_WRITES = 200;
 
