@@ -1,5 +1,7 @@
 package io.tierflow.partition;
 
+import io.tierflow.raft.store.StoreRecords;
+import com.google.protobuf.ByteString;
 import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
@@ -80,7 +82,8 @@ class FakeSession implements LeaderSession {
   }
 
   @Override
-  public long proposeEntry(MutationBatch batch) {
+  public long proposeSerializedEntry(ByteString serialized) {
+MutationBatch batch = StoreRecords.parseBatch(serialized);
     confirmLeadership(() -> {
       commitIndex++;
       unappliedBatches.add(batch);

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.raft.store.StoreRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -73,7 +74,7 @@ final class LeaderBenchmark implements Network, ReportSink {
   private final LoopContext context = process.createLoopContext(this);
   private final Metadata.Builder metadata = Metadata.newBuilder();
   private final HashedStore store = new HashedStore();
-  private final List<MutationBatch> proposedBatches = new ArrayList<>();
+  private final List<ByteString> proposedBatches = new ArrayList<>();
   private final List<LeasedJob> leasedJobs = new ArrayList<>();
   private final Random random = new Random(1);
   private final int[] shipments = new int[POPULATION];
@@ -121,10 +122,10 @@ final class LeaderBenchmark implements Network, ReportSink {
           }
 
           @Override
-          public long proposeEntry(MutationBatch batch) {
-            entryBytes += batch.toByteString().size();
-            proposedBatches.add(batch);
-            return super.proposeEntry(MutationBatch.getDefaultInstance());
+          public long proposeSerializedEntry(ByteString batch) {
+entryBytes += batch.size();
+proposedBatches.add(batch);
+return super.proposeSerializedEntry(ByteString.EMPTY);
           }
         };
     session.start(host);
@@ -207,8 +208,9 @@ final class LeaderBenchmark implements Network, ReportSink {
     runLeader(envelope);
     elapsedNanos += THREADS.getCurrentThreadCpuTime();
     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
-    proposedBatches.forEach(batch -> mutationCount += batch.getMutationsCount());
-    store.write(proposedBatches);
+    List<MutationBatch> batches = proposedBatches.stream().map(StoreRecords::parseBatch).toList();
+batches.forEach(batch -> mutationCount += batch.getMutationsCount());
+store.write(batches);
     proposedBatches.clear();
   }
 

@@ -1,5 +1,6 @@
 package io.tierflow.engine.codec;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.runtime.KeyRange;
@@ -15,7 +16,7 @@ public final class KeyBuilder {
   private static final int MAX_LITERAL_BYTES = 64;
   private static final int HASHED_MARKER = 0xFE;
 
-  private byte[] bytes = new byte[48];
+  private byte[] bytes = new byte[40];
   private int length;
 
   KeyBuilder(int slotOrNamespace, int kindCode) {
@@ -49,8 +50,8 @@ public final class KeyBuilder {
     return this;
   }
 
-  public ByteString build() {
-    return ByteString.copyFrom(bytes, 0, length);
+  /** The result shares this builder's array, to which later calls only append. */
+public ByteString build() { return UnsafeByteOperations.unsafeWrap(bytes, 0, length);
   }
 
   /** Returns the range of all keys that start with the parts added so far. */

@@ -1,5 +1,6 @@
 package io.tierflow.engine.codec;
 
+import io.tierflow.protocol.ByteRange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
@@ -18,9 +19,11 @@ public final class RecordSection {
     this.length = length;
   }
 
-  public static RecordSection copyFrom(ByteString bytes) {
-    return new RecordSection(bytes.toByteArray(), 0, bytes.size());
-  }
+  /** Returns a view of {@code bytes}. */
+public static RecordSection of(ByteString bytes) {
+ByteRange range = ByteRange.of(bytes);
+return new RecordSection(range.array(), range.offset(), range.length());
+}
 
   public boolean isEmpty() {
     return length == 0;

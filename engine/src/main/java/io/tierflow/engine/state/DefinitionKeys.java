@@ -34,11 +34,11 @@ public final class DefinitionKeys {
       case MAILBOX -> findInInstance(Mailbox.parseInstanceSection(value), consumer);
       case PUBLIC_KEY ->
           findInInstance(
-              RecordSection.copyFrom(Records.parseRecord(KeyRecord.parser(), value).getInstance()),
+              RecordSection.of(Records.parseRecord(KeyRecord.parser(), value).getInstance()),
               consumer);
       case ELEMENT ->
           consumer.accept(
-              StoredElement.decode(new RecordReader(RecordSection.copyFrom(value))).definitionKey);
+              StoredElement.decode(new RecordReader(RecordSection.of(value))).definitionKey);
       case DEFERRED_STARTS -> {
         if (record.key().size() > DEFERRED_STARTS_KEY_BYTES) {
           Records.parseRecord(StartSubscriptions.parser(), value)

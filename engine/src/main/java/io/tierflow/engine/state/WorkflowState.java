@@ -153,7 +153,7 @@ public final class WorkflowState extends SlotRecords {
     }
     Instance loaded = instances.get(key);
     return loaded == null
-        ? addInstance(new Instance(this, key, RecordSection.copyFrom(record.getInstance()), null))
+        ? addInstance(new Instance(this, key, RecordSection.of(record.getInstance()), null))
         : loaded;
   }
 

@@ -57,7 +57,7 @@ public final class PendingEntry {
     // Cached records keep this object for its index, and must not keep its contents alive.
     mutations = List.of();
     MutationBatch batch = builder.build();
-    index = session.proposeEntry(compressor.compressBatch(batch));
+    index = session.proposeSerializedEntry(compressor.serializeBatch(batch));
     return batch;
   }
 }

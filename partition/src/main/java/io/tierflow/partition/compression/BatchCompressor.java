@@ -1,5 +1,6 @@
 package io.tierflow.partition.compression;
 
+import io.tierflow.raft.store.StoreRecords;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
@@ -12,13 +13,21 @@ import io.tierflow.protocol.schema.MutationBatch;
 public final class BatchCompressor {
   private final ValueEncoder encoder = ValueEncoder.createWithoutDictionary();
 
-  public MutationBatch compressBatch(MutationBatch batch) {
-    MutationBatch.Builder compressed = MutationBatch.newBuilder();
-    for (Mutation mutation : batch.getMutationsList()) {
-      compressed.addMutations(mutation.hasValue() ? compressPut(mutation) : mutation);
-    }
-    return compressed.build();
-  }
+  /** Returns the serialized batch with compressed values. */
+public ByteString serializeBatch(MutationBatch batch) {
+MutationBatch.Builder compressed = MutationBatch.newBuilder();
+for (int index = 0; index < batch.getMutationsCount(); index++) {
+Mutation mutation = batch.getMutations(index);
+compressed.addMutations(mutation.hasValue() ? compressPut(mutation) : mutation);
+}
+ByteString serialized = compressed.build().toByteString();
+encoder.recycleResults();
+return serialized;
+}
+
+public MutationBatch compressBatch(MutationBatch batch) {
+return StoreRecords.parseBatch(serializeBatch(batch));
+}
 
   private Mutation compressPut(Mutation put) {
     if (StorageKeys.getSlotOrNamespace(put.getKey()) == StorageKeys.PARTITION_NAMESPACE) {

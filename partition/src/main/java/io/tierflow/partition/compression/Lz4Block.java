@@ -1,5 +1,6 @@
 package io.tierflow.partition.compression;
 
+import io.tierflow.protocol.ByteRange;
 import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -81,9 +82,11 @@ final class Lz4Block {
     return writeLiterals(literalStart, end, 0, target, written);
   }
 
-  /** Fills {@code value} from the sequences at {@code sourceOffset}. */
-  static void decompressValue(byte[] dictionary, byte[] source, int sourceOffset, byte[] value) {
-    int read = sourceOffset;
+  /** Fills {@code value} from the sequences that follow {@code headerBytes} in {@code block}. */
+static void decompressValue(byte[] dictionary, ByteRange block, int headerBytes, byte[] value) {
+byte[] source = block.array();
+int sourceEnd = block.offset() + block.length();
+int read = block.offset() + headerBytes;
     int written = 0;
     while (true) {
       int lengths = source[read++] & 0xFF;
@@ -92,7 +95,7 @@ final class Lz4Block {
       System.arraycopy(source, read, value, written, literalBytes);
       read += literalBytes;
       written += literalBytes;
-      if (read == source.length) {
+      if (read >= sourceEnd) {
         return;
       }
       int match = written - ((source[read] & 0xFF) | (source[read + 1] & 0xFF) << Byte.SIZE);

@@ -1,5 +1,6 @@
 package io.tierflow.partition.compression;
 
+import io.tierflow.protocol.ByteRange;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
@@ -23,13 +24,13 @@ final class ValueDecoder {
   }
 
   ByteString decodeValue(ByteString compressedValue) {
-    byte[] frame = compressedValue.toByteArray();
     if (ValueFormat.isLz4(compressedValue)) {
       byte[] value = new byte[ValueFormat.getLz4ValueBytes(compressedValue)];
-      Lz4Block.decompressValue(dictionary, frame, ValueFormat.LZ4_HEADER_BYTES, value);
+      Lz4Block.decompressValue(dictionary, ByteRange.of(compressedValue), ValueFormat.LZ4_HEADER_BYTES, value);
       return UnsafeByteOperations.unsafeWrap(value);
     }
-    ValueFormat.restoreMagic(frame);
+    byte[] frame = compressedValue.toByteArray();
+ValueFormat.restoreMagic(frame);
     byte[] value = new byte[Math.toIntExact(Zstd.getFrameContentSize(frame))];
     CONTEXTS.get().loadDict(tables).decompress(value, frame);
     return UnsafeByteOperations.unsafeWrap(value);

@@ -47,15 +47,15 @@ final class ValueFormat {
     return readShort(compressedValue, Short.BYTES);
   }
 
-  static void writeLz4Header(byte[] target, int dictionaryId, int valueBytes) {
-    ByteBuffer.wrap(target)
-        .putShort(LZ4_MARKER)
-        .putShort((short) dictionaryId)
-        .putShort((short) valueBytes);
-  }
+  static void writeLz4Header(byte[] target, int offset, int dictionaryId, int valueBytes) {
+writeShort(target, offset, LZ4_MARKER);
+writeShort(target, offset + Short.BYTES, dictionaryId);
+writeShort(target, offset + 2 * Short.BYTES, valueBytes);
+}
 
   static void writeZstandardHeader(byte[] frame, int dictionaryId) {
-    ByteBuffer.wrap(frame).putShort(ZSTANDARD_MARKER).putShort((short) dictionaryId);
+    writeShort(frame, 0, ZSTANDARD_MARKER);
+writeShort(frame, Short.BYTES, dictionaryId);
   }
 
   static void restoreMagic(byte[] compressedValue) {
@@ -77,4 +77,9 @@ final class ValueFormat {
   private static int readShort(ByteString bytes, int offset) {
     return (bytes.byteAt(offset) & 0xFF) << 8 | (bytes.byteAt(offset + 1) & 0xFF);
   }
+
+private static void writeShort(byte[] target, int offset, int value) {
+target[offset] = (byte) (value >>> Byte.SIZE);
+target[offset + 1] = (byte) value;
+}
 }

@@ -1,5 +1,6 @@
 package io.tierflow.partition.compression;
 
+import io.tierflow.protocol.ByteRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -84,7 +85,7 @@ class ValueCompressionTest {
       byte[] restored = new byte[value.size()];
 
       Lz4Block.decompressValue(
-          dictionary.toByteArray(), Arrays.copyOf(compressed, compressedBytes), 0, restored);
+          dictionary.toByteArray(), new ByteRange(compressed, 0, compressedBytes), 0, restored);
 
       assertThat(restored).isEqualTo(value.toByteArray());
     }

@@ -1,5 +1,6 @@
 package io.tierflow.raft.api;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
@@ -26,7 +27,12 @@ public interface LeaderSession {
    * Appends an entry and returns its index. The caller should check {@link #isAcceptingProposals}
    * before it computes a batch; a batch that it has already computed is accepted regardless.
    */
-  long proposeEntry(MutationBatch batch);
+  default long proposeEntry(MutationBatch batch) {
+return proposeSerializedEntry(batch.toByteString());
+}
+
+/** Like {@link #proposeEntry}, for a serialized {@link MutationBatch}. */
+long proposeSerializedEntry(ByteString batch);
 
   /**
    * Runs {@code callback} once a quorum round that started after this call has confirmed the term,

@@ -1,5 +1,6 @@
 package io.tierflow.raft.host;
 
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.protocol.schema.Assignment;
@@ -106,8 +107,8 @@ final class TermSession implements LeaderSession {
   }
 
   @Override
-  public long proposeEntry(MutationBatch batch) {
-    long index = leader.proposeMutations(batch.toByteString());
+  public long proposeSerializedEntry(ByteString batch) {
+    long index = leader.proposeMutations(batch);
     requestFlush.run();
     return index;
   }

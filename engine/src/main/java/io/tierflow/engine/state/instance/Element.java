@@ -345,7 +345,7 @@ public final class Element {
       variables.saveVariables();
     }
     if (details instanceof ElementDetails.Builder edited) {
-      stored.details = RecordSection.copyFrom(edited.build().toByteString());
+      stored.details = RecordSection.of(edited.build().toByteString());
     }
     stored.encode(writer);
   }

@@ -180,7 +180,7 @@ public final class SpillMap<O, V> {
     if (bytes == null) {
       return null;
     }
-    RecordSection record = RecordSection.copyFrom(bytes);
+    RecordSection record = RecordSection.of(bytes);
     V entry = layout.decode().apply(owner, new RecordReader(record));
     if (spilledRecords.isEmpty()) {
       spilledRecords = new LinkedHashMap<>();

@@ -417,7 +417,7 @@ public final class VariableScope implements VariableLookup {
       RecordSection packed = RecordSection.EMPTY;
       if (stored.hasColdVariables) {
         ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
-        packed = RecordSection.copyFrom(requireNonNull(state.getTransaction().get(key)));
+        packed = RecordSection.of(requireNonNull(state.getTransaction().get(key)));
       }
       coldValues = unpackVariables(packed);
     }

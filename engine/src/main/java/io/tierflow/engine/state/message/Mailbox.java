@@ -55,7 +55,7 @@ public final class Mailbox {
     this.storageKey = createStorageKey(state.getTransaction().getSlot(), correlationKey);
     state.getBudget().chargeRead();
     ByteString bytes = state.getTransaction().get(storageKey);
-    this.stored = bytes == null ? RecordSection.EMPTY : RecordSection.copyFrom(bytes);
+    this.stored = bytes == null ? RecordSection.EMPTY : RecordSection.of(bytes);
     RecordReader reader = new RecordReader(stored);
     this.instanceKey = reader.readKey();
     this.instanceSection = reader.readSection();
@@ -111,14 +111,14 @@ public final class Mailbox {
 
   /** Reads the embedded instance from a record of the kind {@link RecordKind#MAILBOX}. */
   public static RecordSection parseInstanceSection(ByteString mailboxRecord) {
-    RecordReader reader = new RecordReader(RecordSection.copyFrom(mailboxRecord));
+    RecordReader reader = new RecordReader(RecordSection.of(mailboxRecord));
     reader.readKey();
     return reader.readSection();
   }
 
   /** Reads the name from a record of the kind {@link RecordKind#CHANNEL}. */
   public static String parseChannelName(ByteString channelRecord) {
-    return new RecordReader(RecordSection.copyFrom(channelRecord)).readString();
+    return new RecordReader(RecordSection.of(channelRecord)).readString();
   }
 
   /** Returns the channels that this transaction may have changed. */
@@ -229,7 +229,7 @@ public final class Mailbox {
 
   /** Decodes a record of the kind {@link RecordKind#CHANNEL}, for its inline subscribers. */
   public Collection<Subscriber> parseInlineSubscribers(ByteString channelRecord) {
-    return decodeChannel(new RecordReader(RecordSection.copyFrom(channelRecord)))
+    return decodeChannel(new RecordReader(RecordSection.of(channelRecord)))
         .getLoadedSubscribers();
   }
 

@@ -153,7 +153,7 @@ public final class MessagePages {
       return List.of();
     }
     List<BufferedMessage> messages =
-        BufferedMessage.decodeList(new RecordReader(RecordSection.copyFrom(stored)));
+        BufferedMessage.decodeList(new RecordReader(RecordSection.of(stored)));
     restarts.applyRestarts(messages);
     if (hasVariablesRecord(messages)) {
       BufferedMessage last = messages.getLast();

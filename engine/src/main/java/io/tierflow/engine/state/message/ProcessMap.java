@@ -130,7 +130,7 @@ final class ProcessMap<V> {
     for (int pages = missingPages; pages != 0; pages &= pages - 1) {
       int page = Integer.numberOfTrailingZeros(pages);
       RecordSection record =
-          RecordSection.copyFrom(
+          RecordSection.of(
               requireNonNull(state.getTransaction().get(createPageKey.apply(page))));
       RecordReader reader = new RecordReader(record);
       decodeEntries(reader, reader.readInt(), true);

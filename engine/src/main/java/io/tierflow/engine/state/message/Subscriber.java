@@ -40,7 +40,7 @@ public final class Subscriber {
 
   /** Decodes a record of the kind {@link RecordKind#SUBSCRIBER}. */
   public static Subscriber parse(ByteString record) {
-    return decode(new RecordReader(RecordSection.copyFrom(record)));
+    return decode(new RecordReader(RecordSection.of(record)));
   }
 
   public long getKey() {
