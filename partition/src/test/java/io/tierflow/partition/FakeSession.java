@@ -1,12 +1,12 @@
 package io.tierflow.partition;
 
-import io.tierflow.raft.store.StoreRecords;
 import com.google.protobuf.ByteString;
 import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.WallClock;
@@ -83,7 +83,7 @@ class FakeSession implements LeaderSession {
 
   @Override
   public long proposeSerializedEntry(ByteString serialized) {
-MutationBatch batch = StoreRecords.parseBatch(serialized);
+    MutationBatch batch = StoreRecords.parseBatch(serialized);
     confirmLeadership(() -> {
       commitIndex++;
       unappliedBatches.add(batch);

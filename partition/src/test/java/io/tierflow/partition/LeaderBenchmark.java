@@ -1,6 +1,5 @@
 package io.tierflow.partition;
 
-import io.tierflow.raft.store.StoreRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -30,8 +29,7 @@ import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.KeyRange;
-import io.tierflow.runtime.KeyValue;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -65,7 +63,7 @@ final class LeaderBenchmark implements Network, ReportSink {
   private static final int DEPOT_COUNT = 20;
   private static final int MESSAGES_PER_BATCH = 10;
   private static final int BATCHES_PER_PAUSE = 10;
-  private static final int MESSAGES_PER_ROUND = 50_000;
+  private static final int MESSAGES_PER_ROUND = 10_000;
   private static final List<String> JOB_TYPES =
       List.of("print-label", "customs-check", "notify-customer", "send-invoice");
 
@@ -108,7 +106,8 @@ final class LeaderBenchmark implements Network, ReportSink {
                     engineHost, new ProcessCache(), _ -> deployment, EngineSettings.DEFAULT));
     metadata.setFeatureLevel(FeatureLevels.SUPPORTED.getMax()).addDeployments(deployment);
     metadata.addGroupsBuilder().setGroupId(1).addInitialSlots(Slots.createRange(0, Slots.COUNT));
-    metadata.addSlotMapBuilder()
+    metadata
+        .addSlotMapBuilder()
         .setSlots(Slots.createRange(0, Slots.COUNT))
         .setPartitionId(1)
         .setEpoch(1);
@@ -123,9 +122,9 @@ final class LeaderBenchmark implements Network, ReportSink {
 
           @Override
           public long proposeSerializedEntry(ByteString batch) {
-entryBytes += batch.size();
-proposedBatches.add(batch);
-return super.proposeSerializedEntry(ByteString.EMPTY);
+            entryBytes += batch.size();
+            proposedBatches.add(batch);
+            return super.proposeSerializedEntry(ByteString.EMPTY);
           }
         };
     session.start(host);
@@ -136,7 +135,11 @@ return super.proposeSerializedEntry(ByteString.EMPTY);
 
   public static void main(String[] arguments) throws IOException, InvalidModelException {
     long pauseMillis =
-        1_000L * Integer.parseInt(arguments[0]) * BATCHES_PER_PAUSE * MESSAGES_PER_BATCH / POPULATION;
+        1_000L
+            * Integer.parseInt(arguments[0])
+            * BATCHES_PER_PAUSE
+            * MESSAGES_PER_BATCH
+            / POPULATION;
     new LeaderBenchmark().run(Duration.ofMillis(pauseMillis), Integer.parseInt(arguments[1]));
   }
 
@@ -209,8 +212,8 @@ return super.proposeSerializedEntry(ByteString.EMPTY);
     elapsedNanos += THREADS.getCurrentThreadCpuTime();
     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
     List<MutationBatch> batches = proposedBatches.stream().map(StoreRecords::parseBatch).toList();
-batches.forEach(batch -> mutationCount += batch.getMutationsCount());
-store.write(batches);
+    batches.forEach(batch -> mutationCount += batch.getMutationsCount());
+    store.write(batches);
     proposedBatches.clear();
   }
 
@@ -321,13 +324,18 @@ store.write(batches);
       throws IOException, InvalidModelException {
     String xml = Files.readString(MODELS.resolve(processId + ".bpmn"));
     byte[] indexTables =
-        BpmnCompiler.encodeIndexTables(BpmnCompiler.compileResource(processId, xml.getBytes(UTF_8)));
+        BpmnCompiler.encodeIndexTables(
+            BpmnCompiler.compileResource(processId, xml.getBytes(UTF_8)));
     Resource.Builder resource =
         Resource.newBuilder()
             .setName(processId)
             .setContent(ByteString.copyFromUtf8(xml))
             .setIndexTables(ByteString.copyFrom(indexTables));
-    resource.addProcessesBuilder().setProcessId(processId).setVersion(1).setDefinitionKey(definitionKey);
+    resource
+        .addProcessesBuilder()
+        .setProcessId(processId)
+        .setVersion(1)
+        .setDefinitionKey(definitionKey);
     return resource;
   }
 
@@ -337,7 +345,8 @@ store.write(batches);
       context.loop().execute(() -> host.onMessage(1, 0, envelope));
     }
     for (Response response : envelope.getResponses().getResponsesList()) {
-      if (response.getStatus() != Response.Status.OK && response.getStatus() != Response.Status.HELD) {
+      if (response.getStatus() != Response.Status.OK
+          && response.getStatus() != Response.Status.HELD) {
         throw new IllegalStateException("A request has failed: " + response);
       }
     }
@@ -380,7 +389,8 @@ store.write(batches);
       MutationBatch.Builder scanned = MutationBatch.newBuilder();
       for (MutationBatch batch : batches) {
         for (Mutation mutation : batch.getMutationsList()) {
-          ByteString value = mutation.hasValue() ? ByteString.copyFrom(mutation.getValue().toByteArray()) : null;
+          ByteString value =
+              mutation.hasValue() ? ByteString.copyFrom(mutation.getValue().toByteArray()) : null;
           if (!mutation.hasRangeEnd()) {
             values.compute(mutation.getKey(), (_, _) -> value);
           }

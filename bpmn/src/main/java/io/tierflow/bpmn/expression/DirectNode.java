@@ -166,8 +166,8 @@ sealed interface DirectNode {
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
       lookup.chargeCost(CostMeter.STEP_COST);
       List<byte[]> values = new ArrayList<>(arguments.size());
-      for (DirectNode argument : arguments) {
-        byte[] value = argument.evaluateJson(lookup);
+      for (int index = 0; index < arguments.size(); index++) {
+        byte[] value = arguments.get(index).evaluateJson(lookup);
         if (value == null || !DirectContainers.isSmall(value)) {
           return null;
         }

@@ -96,7 +96,7 @@ public final class Expression {
 
   /** Returns the result as raw JSON; an undefined variable gives JSON null. */
   public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    return evaluateResult(lookup, null, nowMillis).json();
+    return requireJson(evaluateOutcome(lookup, null, directNode, nowMillis));
   }
 
   /** {@code value} is null unless feel-engine computed the result. */
@@ -107,11 +107,15 @@ public final class Expression {
       throws EvaluationException {
     FeelEvaluation.Outcome outcome =
         evaluateOutcome(lookup, typed, typed == null ? directNode : null, nowMillis);
+    return new Result(requireJson(outcome), outcome.value());
+  }
+
+  private byte[] requireJson(FeelEvaluation.Outcome outcome) throws EvaluationException {
     byte[] json = outcome.json();
     if (json == null) {
       throw createFailure("failed: " + outcome.problem());
     }
-    return new Result(json, outcome.value());
+    return json;
   }
 
   /** Returns the result, which must be a boolean. */

@@ -114,7 +114,7 @@ public final class JsonDocuments {
     while (start < document.length && document[start] != '{') {
       start++;
     }
-    List<JsonVariable> variables = new ArrayList<>();
+    List<JsonVariable> variables = new ArrayList<>(4);
     if (start < document.length) {
       for (JsonScanner properties = new JsonScanner(document, start); properties.advance(); ) {
         variables.add(new JsonVariable(properties.decodeName(), properties.copyValue()));

@@ -1,7 +1,7 @@
 package io.tierflow.engine.codec;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.runtime.KeyRange;
 import java.security.MessageDigest;
@@ -51,7 +51,8 @@ public final class KeyBuilder {
   }
 
   /** The result shares this builder's array, to which later calls only append. */
-public ByteString build() { return UnsafeByteOperations.unsafeWrap(bytes, 0, length);
+  public ByteString build() {
+    return UnsafeByteOperations.unsafeWrap(bytes, 0, length);
   }
 
   /** Returns the range of all keys that start with the parts added so far. */

@@ -80,6 +80,10 @@ public final class RecordReader {
     return (int) FIXED_INT.get(array, advance(Integer.BYTES));
   }
 
+  public void skipBytes(int count) {
+    advance(count);
+  }
+
   public String readString() {
     int length = readInt();
     return length == 0 ? "" : new String(array, advance(length), length, UTF_8);

@@ -1,8 +1,8 @@
 package io.tierflow.engine.codec;
 
-import io.tierflow.protocol.ByteRange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.protocol.ByteRange;
 import java.util.Arrays;
 
 /** An immutable view of encoded fields. A section that is not used is copied without decoding. */
@@ -20,10 +20,10 @@ public final class RecordSection {
   }
 
   /** Returns a view of {@code bytes}. */
-public static RecordSection of(ByteString bytes) {
-ByteRange range = ByteRange.of(bytes);
-return new RecordSection(range.array(), range.offset(), range.length());
-}
+  public static RecordSection of(ByteString bytes) {
+    ByteRange range = ByteRange.of(bytes);
+    return new RecordSection(range.array(), range.offset(), range.length());
+  }
 
   public boolean isEmpty() {
     return length == 0;

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,6 +27,12 @@ public final class RecordWriter {
   static final int MARKER_BYTES = 2;
   public static final int MAX_VARINT_BYTES = 10;
 
+  /** Fits the length of most sections, which then need not move. */
+  private static final int RESERVED_LENGTH_BYTES = 2;
+
+  /** The offset of the marker. */
+  private final int start;
+
   private byte[] array;
   private int length;
   private long baseKey;
@@ -39,6 +47,16 @@ public final class RecordWriter {
     this.array[0] = (byte) (0x80 | Math.min(featureLevel, NEWEST_VERSION));
     this.length = MARKER_BYTES;
     this.baseKey = baseKey;
+    this.start = 0;
+  }
+
+  private RecordWriter(RecordWriter outer, long baseKey) {
+    this.array = outer.array;
+    this.start = outer.length + RESERVED_LENGTH_BYTES;
+    this.length = start + MARKER_BYTES;
+    this.baseKey = baseKey;
+    array[start] = array[0];
+    array[start + 1] = 0;
   }
 
   /** A field that version N adds is written only if this returns N or more. */
@@ -71,7 +89,11 @@ public final class RecordWriter {
   }
 
   public void writeString(String text) {
-    writeByteArray(text.getBytes(UTF_8));
+    if (text.isEmpty()) {
+      writeLong(0);
+    } else {
+      writeByteArray(text.getBytes(UTF_8));
+    }
   }
 
   public void writeStrings(List<String> texts) {
@@ -98,15 +120,49 @@ public final class RecordWriter {
   }
 
   public void writeMessage(MessageLite message) {
-    if (message.getSerializedSize() == 0) {
-      writeLong(0);
-    } else {
-      writeByteArray(message.toByteArray());
+    int size = message.getSerializedSize();
+    writeLong(size);
+    if (size > 0) {
+      ensureCapacity(size);
+      try {
+        message.writeTo(CodedOutputStream.newInstance(array, length, size));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      length += size;
     }
   }
 
+  /**
+   * Returns a writer for the next field, which is a section with a marker and a base key of its
+   * own. It writes to this writer's array. Call no other method here until {@link #endSection}.
+   */
+  public RecordWriter beginSection(long sectionBaseKey) {
+    ensureCapacity(RESERVED_LENGTH_BYTES + MARKER_BYTES);
+    return new RecordWriter(this, sectionBaseKey);
+  }
+
+  /** Has the effect of {@link #writeSection} with all that {@code nested} has written. */
+  public void endSection(RecordWriter nested) {
+    int size = nested.length - nested.start;
+    int lengthBytes = CodedOutputStream.computeUInt32SizeNoTag(size);
+    array = nested.array;
+    if (lengthBytes != RESERVED_LENGTH_BYTES) {
+      ensureCapacity(lengthBytes + size);
+      System.arraycopy(array, nested.start, array, length + lengthBytes, size);
+    }
+    writeLong(size);
+    length += size;
+  }
+
+  /** Ends the section of {@code nested} as an empty one, whatever it has written. */
+  public void discardSection(RecordWriter nested) {
+    array = nested.array;
+    writeLong(0);
+  }
+
   public RecordSection toSection() {
-    return new RecordSection(array, 0, length);
+    return new RecordSection(array, start, length - start);
   }
 
   private void writeMultiByteLong(long value) {

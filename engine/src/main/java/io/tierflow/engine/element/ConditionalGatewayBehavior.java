@@ -1,5 +1,6 @@
 package io.tierflow.engine.element;
 
+import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.model.ConditionalGateway;
 import io.tierflow.bpmn.model.ExclusiveGateway;
@@ -25,7 +26,8 @@ record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavio
   public void leaveElement(FlowContext execution, Element element) throws StepFailure {
     SequenceFlow defaultFlow = gateway.getDefaultFlow();
     List<SequenceFlow> selected = new ArrayList<>(1);
-    for (SequenceFlow flow : gateway.getOutgoing()) {
+    for (int index = 0; index < gateway.getOutgoing().size(); index++) {
+      SequenceFlow flow = gateway.getOutgoing().get(index);
       if (!flow.equals(defaultFlow) && isEligible(execution, element, flow)) {
         selected.add(flow);
         if (gateway instanceof ExclusiveGateway) {
@@ -49,8 +51,11 @@ record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavio
   private static boolean isEligible(FlowContext execution, Element element, SequenceFlow flow)
       throws StepFailure {
     Expression condition = flow.getCondition();
-    return condition == null
-        || StepFailure.evaluateOrFail(
-            () -> condition.evaluateBoolean(element.getVariables(), execution.getCalendarMillis()));
+    try {
+      return condition == null
+          || condition.evaluateBoolean(element.getVariables(), execution.getCalendarMillis());
+    } catch (EvaluationException e) {
+      throw new StepFailure(e);
+    }
   }
 }

@@ -30,7 +30,7 @@ record ContainerBehavior(FlowContainer container) implements Behavior {
 
   @Override
   public void resumeElement(FlowContext execution, Element element) {
-    if (element.getDetails().getJoinTokensCount() > 0) {
+    if (element.getDetails(ElementDetails.JOIN_TOKENS_FIELD_NUMBER).getJoinTokensCount() > 0) {
       Joins.resumeJoins(execution, element);
     } else if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);

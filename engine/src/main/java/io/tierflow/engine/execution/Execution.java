@@ -21,6 +21,7 @@ import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
+import java.util.List;
 
 /**
  * The context of one run of a transaction. A caller changes state through its parts, which queue
@@ -214,7 +215,9 @@ public final class Execution implements MessageContext {
     correlator.resolveLiveMessages();
     siblingBacklogs.saveHeads();
     Retention retention = new Retention(this);
-    for (Channel channel : state.getLoadedChannels()) {
+    List<Channel> channels = state.getLoadedChannels();
+    for (int index = 0; index < channels.size(); index++) {
+      Channel channel = channels.get(index);
       PendingCorrelations.settleRequests(this, channel);
       PendingSignals.settleSignals(this, channel);
       retention.prepareForSave(channel);

@@ -19,6 +19,11 @@ public final class StepFailure extends Exception {
     this.type = type;
   }
 
+  /** Creates a failure with {@code EXTRACT_VALUE_ERROR}. */
+  public StepFailure(EvaluationException cause) {
+    this(ErrorType.EXTRACT_VALUE_ERROR, String.valueOf(cause.getMessage()));
+  }
+
   public ErrorType getType() {
     return type;
   }
@@ -36,10 +41,8 @@ public final class StepFailure extends Exception {
     }
   }
 
-  /** Evaluates a job type, message name or similar, which must be one that a client can send. */
-  public static String evaluateName(String description, Evaluation<String> evaluation)
-      throws StepFailure {
-    String name = evaluateOrFail(evaluation);
+  /** Returns a job type, message name or similar, which must be one that a client can send. */
+  public static String checkName(String description, String name) throws StepFailure {
     if (!UnicodeText.isWellFormed(name)) {
       throw new StepFailure(
           ErrorType.EXTRACT_VALUE_ERROR,

@@ -53,7 +53,7 @@ public final class SubscriptionBarrier implements InputBarrier {
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
 
   /** The longest start delay of the late timers that this transaction has started. */
-  private final Map<Instance, Long> timerDelayMillisByInstance = new LinkedHashMap<>(0);
+  private Map<Instance, Long> timerDelayMillisByInstance = Map.of();
 
   /** This transaction has deferred a message of these for a scan or a held input. */
   private final List<Instance> blockedInstances = new ArrayList<>(0);
@@ -69,6 +69,14 @@ public final class SubscriptionBarrier implements InputBarrier {
    */
   public record LocalAnswer(
       Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
+
+  private record SettledNotice(EngineServices services, long instanceKey) implements Runnable {
+    @Override
+    public void run() {
+      services.timerProgress().onSettled(instanceKey);
+      services.holds().onInstanceSettled(instanceKey);
+    }
+  }
 
   SubscriptionBarrier(MessageContext execution) {
     this.execution = execution;
@@ -292,6 +300,9 @@ public final class SubscriptionBarrier implements InputBarrier {
   public void onTimerStarted(Instance instance, TimerRecord timer) {
     long delayMillis = timer.getStartDelayMillis();
     if (delayMillis > 0) {
+      if (timerDelayMillisByInstance.isEmpty()) {
+        timerDelayMillisByInstance = new LinkedHashMap<>(2);
+      }
       timerDelayMillisByInstance.merge(instance, delayMillis, Math::max);
     }
   }
@@ -306,7 +317,8 @@ public final class SubscriptionBarrier implements InputBarrier {
    */
   public void releaseSettledInstances() {
     execution.getStartLockTransitions().releaseSettledStarts();
-    for (Instance instance : execution.getState().getLoadedInstances()) {
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
       if (instance.getAttributes().getHeldChangesCount() > 0 && isSettled(instance)) {
         execution.getListedRecords().releaseChanges(instance);
       }
@@ -339,10 +351,13 @@ public final class SubscriptionBarrier implements InputBarrier {
   void finishTransaction() {
     localAnswers.forEach(answer -> answer.onUnsettled().run());
     execution.getSubscriptions().storeOpens();
-    timerDelayMillisByInstance.forEach(
-        (instance, delayMillis) -> TimerSteps.reportLateTimer(execution, instance, delayMillis));
-    Holds holds = execution.getServices().holds();
-    for (Instance instance : execution.getState().getLoadedInstances()) {
+    if (!timerDelayMillisByInstance.isEmpty()) {
+      timerDelayMillisByInstance.forEach(
+          (instance, delayMillis) -> TimerSteps.reportLateTimer(execution, instance, delayMillis));
+    }
+
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
       boolean isSettled = isSettled(instance);
       instance.saveRetiredKeys(isSettled);
       if (!isSettled) {
@@ -356,10 +371,7 @@ public final class SubscriptionBarrier implements InputBarrier {
       execution.getPendingStarts().onInstanceSettled(instance);
       execution
           .getTransaction()
-          .runAfterSuccess(() -> {
-            execution.getServices().timerProgress().onSettled(instance.getKey());
-            holds.onInstanceSettled(instance.getKey());
-          });
+          .runAfterSuccess(new SettledNotice(execution.getServices(), instance.getKey()));
     }
   }
 }

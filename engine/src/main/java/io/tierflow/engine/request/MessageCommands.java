@@ -67,7 +67,8 @@ final class MessageCommands {
     }
     BufferedMessage message = createMessage(command);
     List<BufferedMessage> candidates = channel.getLog().findDuplicateCandidates(message);
-    for (BufferedMessage candidate : candidates) {
+    for (int index = 0; index < candidates.size(); index++) {
+      BufferedMessage candidate = candidates.get(index);
       if (isRecordedInLog() && candidate.getRequestId().equals(message.getRequestId())) {
         return Response.newBuilder().setKey(candidate.getKey()).build();
       }
@@ -76,7 +77,8 @@ final class MessageCommands {
       throw new Rejection(
           Response.Status.FAILED_PRECONDITION, "The preceding message is not published yet");
     }
-    for (BufferedMessage candidate : candidates) {
+    for (int index = 0; index < candidates.size(); index++) {
+      BufferedMessage candidate = candidates.get(index);
       if (!command.getMessageId().isEmpty()
           && candidate.getMessageId().equals(message.getMessageId())
           && hasUnexpiredId(channel, candidate)) {

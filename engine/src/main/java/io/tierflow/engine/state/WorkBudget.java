@@ -6,7 +6,6 @@ import io.tierflow.engine.api.WorkMeter;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +34,8 @@ public final class WorkBudget {
    * transaction too. An ordinary one has fewer steps than this.
    */
   private static final int STEPS_PER_CLOCK_READ = 64;
+
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private record VariableId(long scopeKey, String name) {}
 
@@ -81,8 +82,8 @@ public final class WorkBudget {
   public void chargeVariableWrite(String name, byte[] value) {
     chargeBytes(name.length() + value.length);
     // Mixing keeps the changes of two counters from cancelling each other in the sum.
-    writeHash +=
-        new SplittableRandom(((long) name.hashCode() << 32) + Arrays.hashCode(value)).nextLong();
+    long bits = (((long) name.hashCode() << 32) + Arrays.hashCode(value)) * HASH_MULTIPLIER;
+    writeHash += (bits ^ bits >>> 32) * HASH_MULTIPLIER;
   }
 
   /** Resets the limits of a step. */

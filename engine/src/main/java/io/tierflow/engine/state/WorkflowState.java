@@ -15,11 +15,9 @@ import io.tierflow.engine.state.instance.VariableListener;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.Keys;
+import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +25,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #saveChanges} writes each changed record once.
  */
 public final class WorkflowState extends SlotRecords {
-  private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>(2);
-  private final Map<Long, Instance> instances = new LinkedHashMap<>(2);
-
-  /** The values of {@link #instances}, over which each step iterates several times. */
-  private final List<Instance> loadedInstances = new ArrayList<>(1);
+  private final SmallMap<String, Mailbox> mailboxes = new SmallMap<>();
+  private final SmallMap<Long, Instance> instances = new SmallMap<>();
 
   private @Nullable VariableListener variableListener;
 
@@ -46,10 +41,10 @@ public final class WorkflowState extends SlotRecords {
 
   /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
   public Mailbox getMailbox(String correlationKey) {
-    Mailbox mailbox = mailboxes.get(correlationKey);
+    Mailbox mailbox = mailboxes.findValue(correlationKey);
     if (mailbox == null) {
       mailbox = new Mailbox(this, correlationKey);
-      mailboxes.put(correlationKey, mailbox);
+      mailboxes.addEntry(correlationKey, mailbox);
     }
     return mailbox;
   }
@@ -58,16 +53,21 @@ public final class WorkflowState extends SlotRecords {
     return getMailbox(ref.getCorrelationKey()).getChannel(ref.getName());
   }
 
-  /** Returns a live view of the instances in memory, with those that this transaction ended. */
-  public Collection<Instance> getLoadedInstances() {
-    return loadedInstances;
+  /** Counts the instances in memory, with those that this transaction ended. */
+  public int getLoadedInstanceCount() {
+    return instances.getSize();
+  }
+
+  /** The instances are in the order in which they were loaded or created. */
+  public Instance getLoadedInstance(int index) {
+    return instances.getValue(index);
   }
 
   /** Returns the channels that are in memory. */
   public List<Channel> getLoadedChannels() {
-    List<Channel> channels = new ArrayList<>();
-    for (Mailbox mailbox : mailboxes.values()) {
-      channels.addAll(mailbox.getLoadedChannels());
+    List<Channel> channels = new ArrayList<>(mailboxes.getSize());
+    for (int index = 0; index < mailboxes.getSize(); index++) {
+      channels.addAll(mailboxes.getValue(index).getLoadedChannels());
     }
     return channels;
   }
@@ -86,7 +86,7 @@ public final class WorkflowState extends SlotRecords {
   /** Returns the instance, which may have ended, or null. */
   public @Nullable Instance findInstance(InstanceRef ref) {
     long key = ref.getInstanceKey();
-    Instance instance = instances.get(key);
+    Instance instance = instances.findValue(key);
     if (instance != null) {
       return instance;
     }
@@ -96,7 +96,8 @@ public final class WorkflowState extends SlotRecords {
       Instance embedded = loadEmbedded(key, mailbox);
       return embedded == null && mailbox.mayHavePredecessor() ? readKeyRecord(key) : embedded;
     }
-    for (Mailbox mailbox : mailboxes.values()) {
+    for (int index = 0; index < mailboxes.getSize(); index++) {
+      Mailbox mailbox = mailboxes.getValue(index);
       if (mailbox.getInstanceKey() == key) {
         return loadEmbedded(key, mailbox);
       }
@@ -121,7 +122,8 @@ public final class WorkflowState extends SlotRecords {
     if (Keys.getSlot(key) != getTransaction().getSlot()) {
       return null;
     }
-    for (Instance loaded : loadedInstances) {
+    for (int index = 0; index < instances.getSize(); index++) {
+      Instance loaded = instances.getValue(index);
       if (loaded.isInKeyBlock(key) || loaded.hasLoadedElement(key)) {
         return loaded;
       }
@@ -137,8 +139,12 @@ public final class WorkflowState extends SlotRecords {
 
   /** Writes all changes. No object of this transaction may change afterwards. */
   public void saveChanges() {
-    loadedInstances.forEach(Instance::saveInstance);
-    mailboxes.values().forEach(Mailbox::saveMailbox);
+    for (int index = 0; index < instances.getSize(); index++) {
+      instances.getValue(index).saveInstance();
+    }
+    for (int index = 0; index < mailboxes.getSize(); index++) {
+      mailboxes.getValue(index).saveMailbox();
+    }
     saveNewRecords();
   }
 
@@ -151,7 +157,7 @@ public final class WorkflowState extends SlotRecords {
     if (record.hasRef()) {
       return findInstance(record.getRef());
     }
-    Instance loaded = instances.get(key);
+    Instance loaded = instances.findValue(key);
     return loaded == null
         ? addInstance(new Instance(this, key, RecordSection.of(record.getInstance()), null))
         : loaded;
@@ -166,9 +172,8 @@ public final class WorkflowState extends SlotRecords {
   }
 
   private Instance addInstance(Instance instance) {
-    instances.put(instance.getKey(), instance);
-    loadedInstances.add(instance);
     instance.setVariableListener(variableListener);
+    instances.addEntry(instance.getKey(), instance);
     return instance;
   }
 }

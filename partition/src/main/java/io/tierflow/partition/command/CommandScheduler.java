@@ -21,7 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,8 @@ public final class CommandScheduler {
   private final Map<Command, CommandResources> resourcesByCommand = new LinkedHashMap<>();
 
   private final BooleanSupplier transactionDeadline = this::isTransactionOverdue;
+  private final Consumer<Command> commandResumer = this::resumeCommand;
+  private final Function<Command, CommandResources> resourceFinder = this::getResources;
   private long runWork;
   private String backgroundFailure = "";
   private long backgroundFailureNanos;
@@ -201,8 +204,7 @@ public final class CommandScheduler {
       command.onSlotNotOwned();
       return true;
     }
-    OverlayTransaction transaction =
-        createTransaction(command, () -> resumeCommand(command), () -> getResources(command));
+    OverlayTransaction transaction = createTransaction(command, commandResumer, resourceFinder);
     RuntimeException failure = executeCatching(command, transaction);
     if (transaction.hasMissed()) {
       CommandResources resources =
@@ -238,7 +240,7 @@ public final class CommandScheduler {
       return;
     }
     OverlayTransaction transaction =
-        createTransaction(command, () -> command.isPrefetching = false, null);
+        createTransaction(command, resolved -> resolved.isPrefetching = false, null);
     executeCatching(command, transaction);
     command.isPrefetching = transaction.hasMissed();
     command.isPrefetched = !transaction.hasMissed();
@@ -252,7 +254,9 @@ public final class CommandScheduler {
   }
 
   private OverlayTransaction createTransaction(
-      Command command, Runnable onMissResolved, @Nullable Supplier<CommandResources> resources) {
+      Command command,
+      Consumer<Command> onMissResolved,
+      @Nullable Function<Command, CommandResources> resources) {
     return new OverlayTransaction(
         overlay, decodedRecords, counters, command, onMissResolved, resources);
   }

@@ -15,10 +15,9 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.protocol.schema.UnverifiedDowntime;
+import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -37,15 +36,15 @@ final class OverlayTransaction implements Transaction {
   private final PartitionCounters counters;
   private final Command command;
   private final int slot;
-  private final Runnable onMissResolved;
-  private final @Nullable Supplier<CommandResources> resources;
-  private final List<StateOverlay.Cell> readCells = new ArrayList<>(4);
+  private final Consumer<Command> onMissResolved;
+  private final @Nullable Function<Command, CommandResources> resources;
+  private final List<StateOverlay.Cell> readCells = new ArrayList<>(2);
 
   /** In the order of their last writes. A range deletion is its own map key. */
-  private final Map<Object, Mutation> lastMutationByKey = new LinkedHashMap<>();
+  private SmallMap<Object, Mutation> lastMutationByKey = new SmallMap<>();
 
   private final List<ByteString> prefetchKeys = new ArrayList<>(0);
-  private final List<Runnable> successActions = new ArrayList<>(4);
+  private final List<Runnable> successActions = new ArrayList<>(2);
   private final WorkMeter workMeter = new WorkMeter();
   private long nextKeyCounter;
   private long writtenBytes;
@@ -61,8 +60,8 @@ final class OverlayTransaction implements Transaction {
       DecodedRecordCache decodedRecords,
       PartitionCounters counters,
       Command command,
-      Runnable onMissResolved,
-      @Nullable Supplier<CommandResources> resources) {
+      Consumer<Command> onMissResolved,
+      @Nullable Function<Command, CommandResources> resources) {
     this.resources = resources;
     this.overlay = overlay;
     this.decodedRecords = decodedRecords;
@@ -115,7 +114,7 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public @Nullable ByteString get(ByteString key) {
-    Mutation written = lastMutationByKey.get(key);
+    Mutation written = lastMutationByKey.findValue(key);
     if (written != null) {
       return countRead(written.hasValue() ? written.getValue() : null);
     }
@@ -205,7 +204,7 @@ final class OverlayTransaction implements Transaction {
   public void reserveMemory(long byteCount) {
     if (missed
         || resources == null
-        || !resources.get().tryReserveMemory(workMeter.getReadBytes() + byteCount)) {
+        || !resources.apply(command).tryReserveMemory(workMeter.getReadBytes() + byteCount)) {
       missed = true;
       throw new StateMiss();
     }
@@ -216,7 +215,7 @@ final class OverlayTransaction implements Transaction {
     Object result =
         missed || resources == null
             ? null
-            : resources.get().findOrCompute(computationCount++, key, computation);
+            : resources.apply(command).findOrCompute(computationCount++, key, computation);
     if (result == null) {
       missed = true;
       throw new StateMiss();
@@ -236,7 +235,7 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public void discardChanges(int keptActionCount) {
-    lastMutationByKey.clear();
+    lastMutationByKey = new SmallMap<>();
     successActions.subList(keptActionCount, successActions.size()).clear();
     nextKeyCounter = counters.nextKeyCounter;
     writtenBytes = 0;
@@ -254,11 +253,13 @@ final class OverlayTransaction implements Transaction {
   }
 
   void commitTo(PendingEntry entry) {
-    for (Mutation mutation : lastMutationByKey.values()) {
-      overlay.writeMutation(mutation, entry);
+    for (int index = 0; index < lastMutationByKey.getSize(); index++) {
+      overlay.writeMutation(lastMutationByKey.getValue(index), entry);
     }
     counters.nextKeyCounter = nextKeyCounter;
-    successActions.forEach(Runnable::run);
+    for (int index = 0; index < successActions.size(); index++) {
+      successActions.get(index).run();
+    }
   }
 
   private @Nullable ByteString countRead(@Nullable ByteString value) {
@@ -280,7 +281,7 @@ final class OverlayTransaction implements Transaction {
   private void registerMiss(Consumer<Runnable> awaitResolution) {
     if (!missed) {
       missed = true;
-      awaitResolution.accept(onMissResolved);
+      awaitResolution.accept(() -> onMissResolved.accept(command));
       prefetchKeys.forEach(this::readCell);
     }
   }
@@ -288,7 +289,10 @@ final class OverlayTransaction implements Transaction {
   private void addMutation(Mutation mutation) {
     checkSlot(mutation.getKey());
     Object mapKey = mutation.hasRangeEnd() ? mutation : mutation.getKey();
-    Mutation replaced = lastMutationByKey.remove(mapKey);
+    Mutation replaced = lastMutationByKey.findValue(mapKey);
+    if (replaced != null) {
+      lastMutationByKey.removeKey(mapKey);
+    }
     writtenBytes +=
         mutation.getSerializedSize() - (replaced == null ? 0 : replaced.getSerializedSize());
     if (writtenBytes > Limits.MAX_TRANSACTION_BYTES) {
@@ -296,7 +300,7 @@ final class OverlayTransaction implements Transaction {
           "The step writes more than " + Limits.MAX_TRANSACTION_BYTES + " bytes");
     }
     workMeter.addMutation(mutation.getSerializedSize());
-    lastMutationByKey.put(mapKey, mutation);
+    lastMutationByKey.addEntry(mapKey, mutation);
   }
 
   private void checkSlot(ByteString key) {

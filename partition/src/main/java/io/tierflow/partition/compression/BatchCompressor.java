@@ -1,10 +1,10 @@
 package io.tierflow.partition.compression;
 
-import io.tierflow.raft.store.StoreRecords;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.store.StoreRecords;
 
 /**
  * Compresses the values of one term's log entries, on the leader's event loop. Each value is
@@ -14,20 +14,20 @@ public final class BatchCompressor {
   private final ValueEncoder encoder = ValueEncoder.createWithoutDictionary();
 
   /** Returns the serialized batch with compressed values. */
-public ByteString serializeBatch(MutationBatch batch) {
-MutationBatch.Builder compressed = MutationBatch.newBuilder();
-for (int index = 0; index < batch.getMutationsCount(); index++) {
-Mutation mutation = batch.getMutations(index);
-compressed.addMutations(mutation.hasValue() ? compressPut(mutation) : mutation);
-}
-ByteString serialized = compressed.build().toByteString();
-encoder.recycleResults();
-return serialized;
-}
+  public ByteString serializeBatch(MutationBatch batch) {
+    MutationBatch.Builder compressed = MutationBatch.newBuilder();
+    for (int index = 0; index < batch.getMutationsCount(); index++) {
+      Mutation mutation = batch.getMutations(index);
+      compressed.addMutations(mutation.hasValue() ? compressPut(mutation) : mutation);
+    }
+    ByteString serialized = compressed.build().toByteString();
+    encoder.recycleResults();
+    return serialized;
+  }
 
-public MutationBatch compressBatch(MutationBatch batch) {
-return StoreRecords.parseBatch(serializeBatch(batch));
-}
+  public MutationBatch compressBatch(MutationBatch batch) {
+    return StoreRecords.parseBatch(serializeBatch(batch));
+  }
 
   private Mutation compressPut(Mutation put) {
     if (StorageKeys.getSlotOrNamespace(put.getKey()) == StorageKeys.PARTITION_NAMESPACE) {

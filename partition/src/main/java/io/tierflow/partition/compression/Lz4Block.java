@@ -1,7 +1,7 @@
 package io.tierflow.partition.compression;
 
-import io.tierflow.protocol.ByteRange;
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.ByteRange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -83,10 +83,10 @@ final class Lz4Block {
   }
 
   /** Fills {@code value} from the sequences that follow {@code headerBytes} in {@code block}. */
-static void decompressValue(byte[] dictionary, ByteRange block, int headerBytes, byte[] value) {
-byte[] source = block.array();
-int sourceEnd = block.offset() + block.length();
-int read = block.offset() + headerBytes;
+  static void decompressValue(byte[] dictionary, ByteRange block, int headerBytes, byte[] value) {
+    byte[] source = block.array();
+    int sourceEnd = block.offset() + block.length();
+    int read = block.offset() + headerBytes;
     int written = 0;
     while (true) {
       int lengths = source[read++] & 0xFF;

@@ -14,8 +14,8 @@ final class ValueEncoder {
   /** A shorter value gains less than its header costs. */
   static final int MIN_VALUE_BYTES = 64;
 
-/** Holds the values of a typical entry. */
-private static final int OUTPUT_BYTES = 32 << 10;
+  /** Holds the values of a typical entry. */
+  private static final int OUTPUT_BYTES = 32 << 10;
 
   /** Zstandard needs at least eight bytes of content. */
   static final ByteString EMPTY_DICTIONARY = ByteString.copyFrom(new byte[Long.BYTES]);
@@ -28,10 +28,10 @@ private static final int OUTPUT_BYTES = 32 << 10;
   private final ZstdDictCompress tables;
   private final Lz4Block lz4;
 
-/** Holds the results of LZ4 up to {@link #outputEnd}. A full array is replaced, not reused. */
-private byte[] output = {};
+  /** Holds the results of LZ4 up to {@link #outputEnd}. A full array is replaced, not reused. */
+  private byte[] output = {};
 
-private int outputEnd;
+  private int outputEnd;
 
   ValueEncoder(int dictionaryId, ByteString dictionary) {
     this.dictionaryId = dictionaryId;
@@ -57,21 +57,21 @@ private int outputEnd;
   }
 
   /** Reuses the memory of all results so far, which the caller must no longer reference. */
-void recycleResults() {
-outputEnd = 0;
-}
+  void recycleResults() {
+    outputEnd = 0;
+  }
 
-private ByteString compressWithLz4(ByteString value) {
-int maxBytes = ValueFormat.LZ4_HEADER_BYTES + Lz4Block.getMaxCompressedBytes(value.size());
-if (maxBytes > output.length - outputEnd) {
-output = new byte[OUTPUT_BYTES];
-outputEnd = 0;
-}
-int start = outputEnd;
-ValueFormat.writeLz4Header(output, start, dictionaryId, value.size());
-outputEnd = lz4.compressValue(value, output, start + ValueFormat.LZ4_HEADER_BYTES);
-return UnsafeByteOperations.unsafeWrap(output, start, outputEnd - start);
-}
+  private ByteString compressWithLz4(ByteString value) {
+    int maxBytes = ValueFormat.LZ4_HEADER_BYTES + Lz4Block.getMaxCompressedBytes(value.size());
+    if (maxBytes > output.length - outputEnd) {
+      output = new byte[OUTPUT_BYTES];
+      outputEnd = 0;
+    }
+    int start = outputEnd;
+    ValueFormat.writeLz4Header(output, start, dictionaryId, value.size());
+    outputEnd = lz4.compressValue(value, output, start + ValueFormat.LZ4_HEADER_BYTES);
+    return UnsafeByteOperations.unsafeWrap(output, start, outputEnd - start);
+  }
 
   private ByteString compressWithZstandard(ByteString value) {
     byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(value.size()))];

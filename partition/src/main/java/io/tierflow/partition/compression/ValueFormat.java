@@ -48,14 +48,14 @@ final class ValueFormat {
   }
 
   static void writeLz4Header(byte[] target, int offset, int dictionaryId, int valueBytes) {
-writeShort(target, offset, LZ4_MARKER);
-writeShort(target, offset + Short.BYTES, dictionaryId);
-writeShort(target, offset + 2 * Short.BYTES, valueBytes);
-}
+    writeShort(target, offset, LZ4_MARKER);
+    writeShort(target, offset + Short.BYTES, dictionaryId);
+    writeShort(target, offset + 2 * Short.BYTES, valueBytes);
+  }
 
   static void writeZstandardHeader(byte[] frame, int dictionaryId) {
     writeShort(frame, 0, ZSTANDARD_MARKER);
-writeShort(frame, Short.BYTES, dictionaryId);
+    writeShort(frame, Short.BYTES, dictionaryId);
   }
 
   static void restoreMagic(byte[] compressedValue) {
@@ -78,8 +78,8 @@ writeShort(frame, Short.BYTES, dictionaryId);
     return (bytes.byteAt(offset) & 0xFF) << 8 | (bytes.byteAt(offset + 1) & 0xFF);
   }
 
-private static void writeShort(byte[] target, int offset, int value) {
-target[offset] = (byte) (value >>> Byte.SIZE);
-target[offset + 1] = (byte) value;
-}
+  private static void writeShort(byte[] target, int offset, int value) {
+    target[offset] = (byte) (value >>> Byte.SIZE);
+    target[offset + 1] = (byte) value;
+  }
 }

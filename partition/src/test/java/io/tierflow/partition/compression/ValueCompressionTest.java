@@ -1,9 +1,9 @@
 package io.tierflow.partition.compression;
 
-import io.tierflow.protocol.ByteRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.ByteRange;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
@@ -12,7 +12,6 @@ import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;

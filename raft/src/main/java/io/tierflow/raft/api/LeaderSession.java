@@ -28,11 +28,11 @@ public interface LeaderSession {
    * before it computes a batch; a batch that it has already computed is accepted regardless.
    */
   default long proposeEntry(MutationBatch batch) {
-return proposeSerializedEntry(batch.toByteString());
-}
+    return proposeSerializedEntry(batch.toByteString());
+  }
 
-/** Like {@link #proposeEntry}, for a serialized {@link MutationBatch}. */
-long proposeSerializedEntry(ByteString batch);
+  /** Like {@link #proposeEntry}, for a serialized {@link MutationBatch}. */
+  long proposeSerializedEntry(ByteString batch);
 
   /**
    * Runs {@code callback} once a quorum round that started after this call has confirmed the term,

@@ -1,11 +1,10 @@
 package io.tierflow.raft.host;
 
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
-import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.core.Configurations;

@@ -3,6 +3,7 @@ package io.tierflow.engine.execution.flow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CatchEvent;
@@ -44,8 +45,8 @@ public final class Events {
   /** Makes {@code owner} wait for each of {@code events}. On failure it waits for none of them. */
   public void subscribeEvents(Element owner, List<? extends CatchEvent> events) throws StepFailure {
     try {
-      for (CatchEvent event : events) {
-        subscribeEvent(owner, event, event.getDefinition());
+      for (int index = 0; index < events.size(); index++) {
+        subscribeEvent(owner, events.get(index), events.get(index).getDefinition());
       }
     } catch (StepFailure failure) {
       unsubscribeEvents(owner, events::contains);
@@ -60,11 +61,8 @@ public final class Events {
     VariableScope variables = owner.getVariables();
     switch (definition) {
       case EventDefinition.Message message -> {
-        Expression keyExpression = requireNonNull(message.correlationKey());
         String correlationKey =
-            StepFailure.evaluateName(
-                "correlation key",
-                () -> keyExpression.evaluateCorrelationKey(variables, nowMillis));
+            evaluateCorrelationKey(owner, requireNonNull(message.correlationKey()));
         String name = evaluateName(owner, "message name", message.name());
         execution.getSubscriptions().openSubscription(owner, event, name, correlationKey);
       }
@@ -85,10 +83,13 @@ public final class Events {
   /** Evaluates an expression that must give a non-blank string of limited length. */
   public String evaluateName(Element element, String description, Expression expression)
       throws StepFailure {
-    String name =
-        StepFailure.evaluateName(
-            description,
-            () -> expression.evaluateString(element.getVariables(), execution.getCalendarMillis()));
+    String name;
+    try {
+      name = expression.evaluateString(element.getVariables(), execution.getCalendarMillis());
+    } catch (EvaluationException e) {
+      throw new StepFailure(e);
+    }
+    StepFailure.checkName(description, name);
     if (name.isBlank()) {
       throw new StepFailure(
           ErrorType.EXTRACT_VALUE_ERROR,
@@ -196,6 +197,16 @@ public final class Events {
         runTimerStep(owner, timer);
         return;
       }
+    }
+  }
+
+  private String evaluateCorrelationKey(Element element, Expression expression) throws StepFailure {
+    try {
+      return StepFailure.checkName(
+          "correlation key",
+          expression.evaluateCorrelationKey(element.getVariables(), execution.getCalendarMillis()));
+    } catch (EvaluationException e) {
+      throw new StepFailure(e);
     }
   }
 

@@ -19,12 +19,11 @@ import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.VariableScope;
+import io.tierflow.runtime.SmallMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +35,7 @@ public final class Interpreter {
   private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
 
   private final FlowContext execution;
-  private final Map<Long, StepQueue> stepQueues = new LinkedHashMap<>(2);
-
-  /** Most transactions have one instance, and then need no lookup. */
-  private @Nullable StepQueue lastStepQueue;
+  private final SmallMap<Instance, StepQueue> stepQueues = new SmallMap<>();
 
   /** The step queues that are not empty and that this transaction is to continue. */
   private final Deque<StepQueue> runnableStepQueues = new ArrayDeque<>(1);
@@ -60,7 +56,7 @@ public final class Interpreter {
    * budget. Its next timer or message must wait for them.
    */
   public boolean hasDeferredSteps(Instance instance) {
-    StepQueue stepQueue = findStepQueue(instance);
+    StepQueue stepQueue = stepQueues.findValue(instance);
     return stepQueue == null ? StepQueue.hasStoredSteps(instance) : !stepQueue.isEmpty();
   }
 
@@ -167,7 +163,8 @@ public final class Interpreter {
   }
 
   public void takeFlows(Element source, List<SequenceFlow> flows) {
-    for (SequenceFlow flow : flows) {
+    for (int index = 0; index < flows.size(); index++) {
+      SequenceFlow flow = flows.get(index);
       execution.getState().getBudget().chargeStep();
       if (Joins.acceptToken(execution, source, flow)) {
         activateElement(source.getParent(), flow.getTarget());
@@ -192,12 +189,12 @@ public final class Interpreter {
 
   /** Makes {@link #runStepQueues} continue the steps of {@code instance}. */
   public StepQueue resumeStepQueue(Instance instance) {
-    StepQueue stepQueue = findStepQueue(instance);
+    StepQueue stepQueue = stepQueues.findValue(instance);
     if (stepQueue == null) {
       stepQueue = new StepQueue(execution, instance);
-      stepQueues.put(instance.getKey(), stepQueue);
+      stepQueues.addEntry(instance, stepQueue);
     }
-    lastStepQueue = stepQueue;
+
     if (!stepQueue.isRunnable) {
       stepQueue.isRunnable = true;
       runnableStepQueues.add(stepQueue);
@@ -259,7 +256,9 @@ public final class Interpreter {
 
   /** Stores the steps and removals that the budget did not cover. */
   public void saveRemainingWork() {
-    stepQueues.values().forEach(StepQueue::saveEntries);
+    for (int index = 0; index < stepQueues.getSize(); index++) {
+      stepQueues.getValue(index).saveEntries();
+    }
     removals.savePositions();
   }
 
@@ -280,14 +279,8 @@ public final class Interpreter {
     return execution.getBehavior(element.getNode());
   }
 
-  private @Nullable StepQueue findStepQueue(Instance instance) {
-    return lastStepQueue == null || lastStepQueue.getInstance().equals(instance)
-        ? lastStepQueue
-        : stepQueues.get(instance.getKey());
-  }
-
   private void runStep(@Nullable Element element) {
-    if (element == null || !element.isLive() || element.getDetails().getIncidentKey() != 0) {
+    if (element == null || !element.isLive() || element.hasIncident()) {
       return;
     }
     Behavior behavior = getBehavior(element);
@@ -314,8 +307,9 @@ public final class Interpreter {
     FlowNode node = element.getNode();
     List<JsonVariable> inputs =
         evaluateMappings(element, node.getInputMappings(), VariableLookup.EMPTY);
-    List<JsonVariable> shadowed = new ArrayList<>();
-    for (JsonVariable input : inputs) {
+    List<JsonVariable> shadowed = inputs.isEmpty() ? List.of() : new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      JsonVariable input = inputs.get(index);
       byte[] previous = element.getVariables().findLocal(input.name());
       if (previous != null) {
         shadowed.add(new JsonVariable(input.name(), previous));

@@ -38,7 +38,7 @@ final class Removals {
 
   /** Leaves the unfinished removals to background tasks. */
   void savePositions() {
-    for (Element element : positions) {
+    for (Element element = positions.poll(); element != null; element = positions.poll()) {
       if (!element.isRemoved()) {
         execution.getDueTasks().scheduleRemovalTask(element);
       }

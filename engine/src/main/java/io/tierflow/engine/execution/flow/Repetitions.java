@@ -8,8 +8,7 @@ import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.Repetition;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.state.instance.Element;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.tierflow.runtime.SmallMap;
 
 /**
  * Recognizes a runaway cycle in one run of steps, which lasts until the step queue is empty. No
@@ -25,8 +24,8 @@ final class Repetitions {
   private static final int UNCHANGED_WORK_DIVISOR = 10;
 
   /** By scope and node index. Only this transaction's; the scopes store the earlier ones. */
-  private final Map<Element, Map<Integer, Repetition.Builder>> countsByScope =
-      new LinkedHashMap<>(2);
+  private final SmallMap<Element, SmallMap<Integer, Repetition.Builder>> countsByScope =
+      new SmallMap<>();
 
   private final long runKey;
   private long stepWork;
@@ -48,12 +47,7 @@ final class Repetitions {
     if (!mayEnterCycle(node)) {
       return false;
     }
-    Repetition.Builder repetition =
-        countsByScope
-            .computeIfAbsent(scope, this::loadCounts)
-            .computeIfAbsent(
-                node.getIndex(),
-                index -> Repetition.newBuilder().setNodeIndex(index).setStartWork(stepWork));
+    Repetition.Builder repetition = getRepetition(scope, node.getIndex());
     boolean isUnchanged = repetition.getCount() > 0 && compareWrites(repetition);
     repetition
         .setCount(repetition.getCount() + 1)
@@ -80,11 +74,11 @@ final class Repetitions {
   /** Stores the counts for the run's next transaction. {@code record} has the run's key. */
   void saveCounts(StepQueueRecord.Builder record) {
     record.setStepWork(stepWork).setWriteHash(writeHash);
-    countsByScope.forEach((scope, counts) -> {
-      ElementDetails.Builder details = scope.editDetails();
+    for (int index = 0; index < countsByScope.getSize(); index++) {
+      ElementDetails.Builder details = countsByScope.getKey(index).editDetails();
       details.setRepetitionRunKey(record.getRunKey()).clearRepetitions();
-      counts.values().forEach(details::addRepetitions);
-    });
+      countsByScope.getValue(index).listValues().forEach(details::addRepetitions);
+    }
   }
 
   /** Every cycle that a token can reach has such a node. */
@@ -95,11 +89,25 @@ final class Repetitions {
             && event.getDefinition() instanceof EventDefinition.Link);
   }
 
-  private Map<Integer, Repetition.Builder> loadCounts(Element scope) {
-    Map<Integer, Repetition.Builder> counts = new LinkedHashMap<>(2);
+  private Repetition.Builder getRepetition(Element scope, int nodeIndex) {
+    SmallMap<Integer, Repetition.Builder> counts = countsByScope.findValue(scope);
+    if (counts == null) {
+      counts = loadCounts(scope);
+      countsByScope.addEntry(scope, counts);
+    }
+    Repetition.Builder repetition = counts.findValue(nodeIndex);
+    if (repetition == null) {
+      repetition = Repetition.newBuilder().setNodeIndex(nodeIndex).setStartWork(stepWork);
+      counts.addEntry(nodeIndex, repetition);
+    }
+    return repetition;
+  }
+
+  private SmallMap<Integer, Repetition.Builder> loadCounts(Element scope) {
+    SmallMap<Integer, Repetition.Builder> counts = new SmallMap<>();
     if (runKey != 0 && scope.getDetails().getRepetitionRunKey() == runKey) {
       for (Repetition stored : scope.getDetails().getRepetitionsList()) {
-        counts.put(stored.getNodeIndex(), stored.toBuilder());
+        counts.addEntry(stored.getNodeIndex(), stored.toBuilder());
       }
     }
     return counts;

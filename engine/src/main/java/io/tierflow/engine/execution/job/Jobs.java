@@ -46,7 +46,7 @@ public final class Jobs {
   private static final int MAX_DIRECT_LEASE_COUNT = 64;
 
   private final FlowContext execution;
-  private final Set<Element> activatable = new LinkedHashSet<>();
+  private Set<Element> activatable = Set.of();
   private int pushedBytes;
 
   public Jobs(FlowContext execution) {
@@ -86,13 +86,13 @@ public final class Jobs {
         .setHeadersJson(headersJson);
     execution.getState().getBudget().chargeBytes(headersJson.length());
     execution.getEventRecorder().recordJob(element, Job.State.CREATED);
-    activatable.add(element);
+    addActivatable(element);
   }
 
   /** Ends the job's lease, backoff or failure, and offers the job to workers again. */
   public void activateJob(Element element) {
     changeState(element, JobRecord.State.ACTIVATABLE).clearWaitingSinceMillis();
-    activatable.add(element);
+    addActivatable(element);
   }
 
   /** Tells the gateway that delivered the job that its worker no longer has it. */
@@ -103,7 +103,7 @@ public final class Jobs {
   /** Ends a lease that no worker has got. The job keeps its age in the backlog. */
   public void revokeLease(Element element) {
     changeState(element, JobRecord.State.ACTIVATABLE);
-    activatable.add(element);
+    addActivatable(element);
   }
 
   /** Revokes the lease {@code leaseId}, unless it has ended. */
@@ -243,6 +243,9 @@ public final class Jobs {
   }
 
   public void dispatchActivatableJobs() {
+    if (activatable.isEmpty()) {
+      return;
+    }
     JobDispatcher dispatcher = execution.getServices().jobDispatcher();
     Map<String, List<JobConsumer>> reservedByType = new HashMap<>();
     int leaseCount = 0;
@@ -268,6 +271,13 @@ public final class Jobs {
         leaseJob(element, consumer);
       }
     }
+  }
+
+  private void addActivatable(Element element) {
+    if (activatable.isEmpty()) {
+      activatable = new LinkedHashSet<>(2);
+    }
+    activatable.add(element);
   }
 
   private void addToBacklog(Element element) {
@@ -391,7 +401,7 @@ public final class Jobs {
     JobRecord job = element.getDetails().getJob();
     switch (job.getState()) {
       case ACTIVATABLE -> {
-        if (!activatable.remove(element)) {
+        if (activatable.isEmpty() || !activatable.remove(element)) {
           dispatcher.removeFromBacklog(transaction, job.getType(), job.getSequence());
         }
       }

@@ -38,7 +38,7 @@ public final class Correlator {
   private final MessageContext execution;
   private final Deque<MatchRequest> requests = new ArrayDeque<>(2);
 
-  private final List<Channel> matchedChannels = new ArrayList<>(1);
+  private final List<Channel> matchedChannels = new ArrayList<>(0);
 
   /** The message that this transaction published. */
   private long publishedKey;
@@ -64,8 +64,9 @@ public final class Correlator {
     long position = channel.getLog().getEndPosition();
     List<StartSubscription> starts = readStartSubscriptions(channel);
     execution.getEventStarts().loadDefinitions(starts);
-    publishedStarts = starts.isEmpty() ? Map.of() : new LinkedHashMap<>();
-    if (!channel.isSignal()) {
+    publishedStarts = Map.of();
+    if (!starts.isEmpty() && !channel.isSignal()) {
+      publishedStarts = new LinkedHashMap<>();
       for (StartSubscription start : starts) {
         publishedStarts.put(start.getProcessId(), start);
         SubscriberGroup group = channel.getGroup(start.getProcessId());
@@ -73,8 +74,8 @@ public final class Correlator {
           group.setStartPosition(position);
         }
       }
+      message.setStartProcessIds(List.copyOf(publishedStarts.keySet()));
     }
-    message.setStartProcessIds(List.copyOf(publishedStarts.keySet()));
     channel.getLog().appendMessage(publishedKey, message);
     if (channel.isSignal()) {
       starts.forEach(
@@ -82,7 +83,8 @@ public final class Correlator {
     }
     new ExpiredMessages(execution, channel).onPublished(position);
     execution.getState().getBudget().chargeBytes(message.getVariables().size());
-    for (SubscriberGroup group : channel.getGroups().loadAll()) {
+    for (int index = 0, count = channel.getGroups().loadAndCount(); index < count; index++) {
+      SubscriberGroup group = channel.getGroups().getLoaded(index);
       group.setFanOutAgain(group.getFanOutAgain() || channel.isSignal());
       requests.add(new MatchRequest(channel, group, 0));
     }
@@ -247,8 +249,8 @@ public final class Correlator {
 
   /** Must follow all matching. Only matching ends a message's being live. */
   public void resolveLiveMessages() {
-    for (Channel channel : matchedChannels) {
-      LiveMessages.resolveMessages(execution, channel);
+    for (int index = 0; index < matchedChannels.size(); index++) {
+      LiveMessages.resolveMessages(execution, matchedChannels.get(index));
     }
   }
 

@@ -219,9 +219,11 @@ final class Deliveries {
             .getCommand()
             .getDelivery();
     List<DeliveredMessage> messages = delivery.getMessagesList();
-    int appliedCount = (int) messages.stream().filter(m -> m.getKey() <= lastAppliedKey).count();
-    List<DeliveredMessage> applied = messages.subList(0, appliedCount);
-    applied.forEach(message -> consumeMessage(cursor, subscriber, message));
+    int appliedCount = 0;
+    while (appliedCount < messages.size()
+        && messages.get(appliedCount).getKey() <= lastAppliedKey) {
+      consumeMessage(cursor, subscriber, messages.get(appliedCount++));
+    }
     if (delivery.getIsLive() && appliedCount == 0 && hasEnded && !channel.isSignal()) {
       group.setReturnedDelivery(true);
     }

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * position from which its messages are neither consumed nor counted, and only while there are such
  * messages, so a message that is consumed at once costs nothing.
  */
-final class ExpiredMessages {
+final class ExpiredMessages implements MessageLog.PurgeListener {
   private final TransactionContext execution;
   private final Channel channel;
   private final ChannelAttributes.Builder attributes;
@@ -44,7 +44,8 @@ final class ExpiredMessages {
   }
 
   /** A message behind one with a longer TTL can be purged before the position reaches it. */
-  void onPurged(List<BufferedMessage> messages) {
+  @Override
+  public void onPurged(List<BufferedMessage> messages) {
     long startPosition = attributes.getUnconsumedPosition();
     if (startPosition != 0) {
       reportCount(messages.stream().filter(next -> next.getPosition() >= startPosition).count());

@@ -37,7 +37,8 @@ public final class LiveMessages {
    * the publications that are no longer live. Must follow all matching.
    */
   static void resolveMessages(TransactionContext execution, Channel channel) {
-    for (SubscriberGroup group : channel.getGroups().getLoaded()) {
+    for (int index = 0; index < channel.getGroups().getLoadedCount(); index++) {
+      SubscriberGroup group = channel.getGroups().getLoaded(index);
       if (group.hasLostSubscriber()) {
         group.setAwaitingStart(tryAwaitStart(execution, channel, group));
         if (!group.isAwaitingStart() && !group.hasSubscribers()) {

@@ -32,9 +32,7 @@ public final class Retention {
   void purgeMessages(Channel channel) {
     long limitMillis = getPurgeLimitMillis(channel);
     ExpiredMessages expired = new ExpiredMessages(execution, channel);
-    if (!channel
-        .getLog()
-        .purgeMessages(limitMillis, getUncountedPosition(channel), expired::onPurged)) {
+    if (!channel.getLog().purgeMessages(limitMillis, getUncountedPosition(channel), expired)) {
       scheduleCleanup(channel, execution.getTimeMillis());
     }
     channel.purgeRanges(limitMillis);
@@ -71,7 +69,7 @@ public final class Retention {
                 id,
                 limitMillis,
                 getUncountedPosition(channel),
-                new ExpiredMessages(execution, channel)::onPurged);
+                new ExpiredMessages(execution, channel));
     if (purgeTimeMillis != 0) {
       scheduleRunExpiry(
           channel,

@@ -17,6 +17,7 @@ import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -298,9 +299,13 @@ public final class SubscriptionCommands {
   }
 
   private List<DeliveredMessage> listUnapplied(Subscription subscription) {
-    return command.getDelivery().getMessagesList().stream()
-        .filter(message -> message.getKey() > subscription.getLastAppliedMessageKey())
-        .toList();
+    List<DeliveredMessage> unapplied = new ArrayList<>(command.getDelivery().getMessagesCount());
+    for (DeliveredMessage message : command.getDelivery().getMessagesList()) {
+      if (message.getKey() > subscription.getLastAppliedMessageKey()) {
+        unapplied.add(message);
+      }
+    }
+    return unapplied;
   }
 
   private void markDrained(Instance instance, Subscription subscription) {

@@ -22,10 +22,9 @@ import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.protocol.Slots;
+import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +47,13 @@ public final class Subscriptions implements EventSubscriptions {
   private static final int MAX_KEPT_DETACHED = 16;
 
   private final MessageContext execution;
-  private final List<DetachedSubscription> detached = new ArrayList<>();
+  private final List<DetachedSubscription> detached = new ArrayList<>(0);
 
   /** By subscription key: this transaction's opens in its own slot that are not drained yet. */
-  private final Map<Long, SlotCommand.Builder> localOpens = new LinkedHashMap<>(2);
+  private final SmallMap<Long, SlotCommand.Builder> localOpens = new SmallMap<>();
 
   /** By subscription key: this transaction's opens in other slots. */
-  private final Map<Long, SlotCommand.Builder> remoteOpens = new LinkedHashMap<>(2);
+  private final SmallMap<Long, SlotCommand.Builder> remoteOpens = new SmallMap<>();
 
   private record DetachedSubscription(Element process, Subscription record) {}
 
@@ -110,17 +109,18 @@ public final class Subscriptions implements EventSubscriptions {
   /** A local open that its own transaction did not drain continues like one to another slot. */
   public void storeOpens() {
     if (!localOpens.isEmpty()) {
-      localOpens.values().forEach(this::putOutboxEntry);
+      localOpens.listValues().forEach(this::putOutboxEntry);
     }
     if (!remoteOpens.isEmpty()) {
-      SiblingOrder.createSetOpens(execution, remoteOpens.values()).forEach(this::putOutboxEntry);
-      remoteOpens.values().forEach(this::putOutboxEntry);
+      SiblingOrder.createSetOpens(execution, remoteOpens.listValues())
+          .forEach(this::putOutboxEntry);
+      remoteOpens.listValues().forEach(this::putOutboxEntry);
     }
   }
 
   /** Returns whether this transaction has opened a sibling of {@code subscription}. */
   boolean hasNewSibling(Instance instance, Subscription subscription) {
-    return SiblingOrder.hasSibling(remoteOpens.values(), instance, subscription);
+    return SiblingOrder.hasSibling(remoteOpens.listValues(), instance, subscription);
   }
 
   @Override
@@ -139,7 +139,8 @@ public final class Subscriptions implements EventSubscriptions {
 
   /** Stores the detached subscriptions that {@link #closeDetached} has kept. */
   public void storeDetached() {
-    for (DetachedSubscription subscription : detached) {
+    for (int index = 0; index < detached.size(); index++) {
+      DetachedSubscription subscription = detached.get(index);
       subscription
           .process()
           .getInstance()
@@ -180,7 +181,7 @@ public final class Subscriptions implements EventSubscriptions {
       if (!record.isDrained() && isLocal(record)) {
         withdrawLocalOpen(record.getKey());
       }
-      if (remoteOpens.remove(record.getKey()) != null) {
+      if (remoteOpens.removeKey(record.getKey())) {
         continue;
       }
       HeldClose close =
@@ -201,7 +202,8 @@ public final class Subscriptions implements EventSubscriptions {
   /** Sends the held closes of the instances that are settled. A close confirms its messages. */
   public void releaseCloses() {
     SubscriptionBarrier subscriptionBarrier = execution.getSubscriptionBarrier();
-    for (Instance instance : execution.getState().getLoadedInstances()) {
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
       InstanceAttributes.Builder attributes = instance.getAttributes();
       if (attributes.getHeldClosesCount() > 0 && subscriptionBarrier.isSettled(instance)) {
         attributes.getHeldClosesList().forEach(close -> sendClose(close, true));
@@ -313,17 +315,17 @@ public final class Subscriptions implements EventSubscriptions {
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
     if (!isLocal(subscription)) {
-      remoteOpens.put(subscription.getKey(), command);
+      remoteOpens.addEntry(subscription.getKey(), command);
       return;
     }
     execution.getCorrelator().addSubscriber(address, open);
     if (!subscription.isDrained()) {
-      localOpens.put(subscription.getKey(), command);
+      localOpens.addEntry(subscription.getKey(), command);
     }
   }
 
   private void withdrawLocalOpen(long subscriptionKey) {
-    if (localOpens.remove(subscriptionKey) == null) {
+    if (!localOpens.removeKey(subscriptionKey)) {
       execution.getServices().outbox().removeEntry(execution.getTransaction(), subscriptionKey);
     }
   }

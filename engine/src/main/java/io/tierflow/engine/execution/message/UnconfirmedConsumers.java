@@ -58,7 +58,8 @@ public final class UnconfirmedConsumers {
     }
     long firstPosition = channel.getLog().getFirstPosition();
     removeMatching(channel, consumer -> consumer.getEndPosition() <= firstPosition);
-    for (Instance instance : execution.getState().getLoadedInstances()) {
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
       if (execution.getSubscriptionBarrier().isSettled(instance)) {
         removeMatching(channel, consumer -> consumer.getInstanceKey() == instance.getKey());
       }

@@ -27,7 +27,7 @@ public final class PendingStarts {
   private final MessageContext execution;
   private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
 
-  private final Map<Long, BufferedMessage> unansweredMessagesByKey = new HashMap<>(0);
+  private @Nullable Map<Long, BufferedMessage> unansweredMessagesByKey;
 
   /** Until this transaction writes a record, the message that it published has none. */
   private boolean hasWrittenRecord;
@@ -47,6 +47,9 @@ public final class PendingStarts {
   /** Notes that the TTL of {@code message} must not start before its instances have settled. */
   void recordUnanswered(BufferedMessage message) {
     if (message.getTimeToLiveMillis() > 0) {
+      if (unansweredMessagesByKey == null) {
+        unansweredMessagesByKey = new HashMap<>();
+      }
       unansweredMessagesByKey.put(message.getKey(), message);
     }
   }
@@ -60,7 +63,8 @@ public final class PendingStarts {
     PendingStartRecord stored = findRecord(messageKey);
     PendingStartRecord.Builder record =
         stored == null ? PendingStartRecord.newBuilder().setChannel(channel) : stored.toBuilder();
-    BufferedMessage message = unansweredMessagesByKey.get(messageKey);
+    BufferedMessage message =
+        unansweredMessagesByKey == null ? null : unansweredMessagesByKey.get(messageKey);
     if (message != null && !record.hasUnansweredPosition()) {
       UnansweredMessages unanswered =
           execution.getState().getChannel(channel).getUnansweredMessages();
@@ -93,7 +97,8 @@ public final class PendingStarts {
 
   /** Must follow {@link MessageContext#runUntilIdle}. */
   public void countLocalStarts() {
-    for (LocalStart start : uncountedStarts) {
+    for (int index = 0; index < uncountedStarts.size(); index++) {
+      LocalStart start = uncountedStarts.get(index);
       if (!execution.getSubscriptionBarrier().isSettled(start.instance())) {
         start.instance().getAttributes().setStartMessageKey(start.messageKey());
         addStart(start.channel(), start.messageKey());

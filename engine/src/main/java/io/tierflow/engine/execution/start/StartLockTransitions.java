@@ -148,7 +148,8 @@ public final class StartLockTransitions {
 
   /** Must follow all matching. Returns false if no succession without a successor can advance. */
   public boolean advanceNext() {
-    for (Instance instance : execution.getState().getLoadedInstances()) {
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
       if (instance.getAttributes().hasSuccession() && tryAdvance(instance)) {
         return true;
       }
@@ -237,7 +238,8 @@ public final class StartLockTransitions {
   }
 
   private @Nullable Instance findSettledStart() {
-    for (Instance instance : execution.getState().getLoadedInstances()) {
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
       if (isStarting(instance) && execution.getSubscriptionBarrier().isSettled(instance)) {
         return instance;
       }

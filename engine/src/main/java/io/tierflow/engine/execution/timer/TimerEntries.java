@@ -216,10 +216,10 @@ public final class TimerEntries {
    */
   public List<TimerId> listDueEntries(long boundMillis) {
     List<DueTimer> timers = listDueTimers();
-    timers.removeIf(timer -> timer.readyMillis() > boundMillis);
     if (timers.isEmpty()) {
       return List.of();
     }
+    timers.removeIf(timer -> timer.readyMillis() > boundMillis);
     List<TimerId> entries = new ArrayList<>(timers.stream().map(DueTimer::id).toList());
     RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
     if (retained.hasTimer() && entries.contains(retained.getTimer())) {
@@ -237,7 +237,12 @@ public final class TimerEntries {
     }
     List<DueTimer> timers = new ArrayList<>(0);
     // Checking whether an element is live may load others.
-    for (Element owner : List.copyOf(instance.getLoadedElements())) {
+    List<Element> elements = instance.getLoadedElements();
+    for (int index = 0, count = elements.size(); index < count; index++) {
+      Element owner = elements.get(index);
+      if (!owner.mayHaveDueTimer(execution.getTimeMillis())) {
+        continue;
+      }
       for (TimerRecord timer : owner.getDetails().getTimersList()) {
         if (timer.getDueMillis() <= execution.getTimeMillis() && owner.isLive()) {
           timers.add(describeTimer(owner, timer));

@@ -3,8 +3,8 @@ package io.tierflow.engine.state.instance;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.ThrowEvent;
-import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
@@ -22,6 +22,7 @@ public final class Element {
   private final StoredElement stored;
   private final boolean isNew;
   private @Nullable ElementDetailsOrBuilder details;
+  private @Nullable DetailsSummary storedFields;
   private @Nullable Element parent;
   private @Nullable Definition definition;
   private @Nullable FlowNode node;
@@ -65,6 +66,27 @@ public final class Element {
                   Records.parseRecord(ElementDetails.parser(), stored.details.asByteString()));
     }
     return details;
+  }
+
+  /**
+   * Like {@link #getDetails}, for a caller that reads only the field {@code fieldNumber}. It saves
+   * parsing details that lack this field.
+   */
+  public ElementDetailsOrBuilder getDetails(int fieldNumber) {
+    return details != null || getStoredFields().mayAffect(fieldNumber)
+        ? getDetails()
+        : ElementDetails.getDefaultInstance();
+  }
+
+  /** Returns false only if the element has no timer that is due by {@code millis}. */
+  public boolean mayHaveDueTimer(long millis) {
+    return details == null
+        ? getStoredFields().mayHaveDueTimer(millis)
+        : details.getTimersCount() > 0;
+  }
+
+  public boolean hasIncident() {
+    return getDetails(ElementDetails.INCIDENT_KEY_FIELD_NUMBER).getIncidentKey() != 0;
   }
 
   public ElementDetails.Builder editDetails() {
@@ -344,10 +366,31 @@ public final class Element {
     if (variables != null) {
       variables.saveVariables();
     }
-    if (details instanceof ElementDetails.Builder edited) {
-      stored.details = RecordSection.of(edited.build().toByteString());
+    stored.encodeFields(writer);
+    if (variables == null) {
+      writer.writeSection(stored.variables);
+    } else {
+      variables.writeInlineVariables(writer);
     }
-    stored.encode(writer);
+    if (details instanceof ElementDetails.Builder edited) {
+      writer.writeMessage(edited.build());
+    } else {
+      writer.writeSection(stored.details);
+    }
+  }
+
+  boolean mayHaveVariables() {
+    return variables != null
+        || !stored.variables.isEmpty()
+        || stored.hasColdVariables
+        || getNode() instanceof MultiInstanceBody;
+  }
+
+  private DetailsSummary getStoredFields() {
+    if (storedFields == null) {
+      storedFields = DetailsSummary.scanDetails(stored.details);
+    }
+    return storedFields;
   }
 
   /** Returns whether this element has left its parent, whatever became of that. */

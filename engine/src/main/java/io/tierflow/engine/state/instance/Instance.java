@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the mailbox of its placement key if that was free at creation, and otherwise under its own key.
  * An ended instance that waits for its successor is stored under its own key, without elements.
  */
-public final class Instance {
+public final class Instance implements Mailbox.InstanceEncoder {
   /**
    * An instance's key starts an aligned block of this many keys. A job with a key from the block
    * resolves through the instance's key record, and needs none of its own. Later jobs get their
@@ -149,7 +149,7 @@ public final class Instance {
     Mailbox embedding = mailbox != null && mailbox.getInstanceKey() == 0 ? mailbox : null;
     Instance instance = new Instance(state, key, RecordSection.EMPTY, embedding);
     if (embedding != null) {
-      embedding.embedInstance(key, RecordSection.EMPTY);
+      embedding.embedInstance(key);
       instance.indexKey(key);
     } else if (mailbox != null) {
       instance.attributes.setIndexedPlacementKey(mailbox.getCorrelationKey());
@@ -262,12 +262,7 @@ public final class Instance {
 
   /** A spilled element's record does not name its instance, so only a key record can tell that. */
   public boolean hasLoadedElement(long elementKey) {
-    for (Element element : elements.getLoadedEntries()) {
-      if (element.getKey() == elementKey) {
-        return true;
-      }
-    }
-    return false;
+    return elements.isLoaded(elementKey);
   }
 
   /** {@code elementKey} must not belong to another instance. */
@@ -280,7 +275,7 @@ public final class Instance {
   }
 
   /** Returns a live view of the inline elements and the spilled ones that this transaction used. */
-  public Collection<Element> getLoadedElements() {
+  public List<Element> getLoadedElements() {
     return elements.getLoadedEntries();
   }
 
@@ -433,7 +428,7 @@ public final class Instance {
     }
     state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
     if (embeddingMailbox != null) {
-      embeddingMailbox.embedInstance(0, RecordSection.EMPTY);
+      embeddingMailbox.embedInstance(0);
     } else if (!attributes.getIndexedPlacementKey().isEmpty()) {
       state.getTransaction().delete(createPlacementKey());
     }
@@ -452,13 +447,14 @@ public final class Instance {
     if (drainingKeys != null || attributes.getDrainingKeysCount() > 0) {
       getDrainingKeys().saveEntries();
     }
+    if (embeddingMailbox != null && !hasEnded && !hadEnded) {
+      embeddingMailbox.setInstanceEncoder(this);
+      return;
+    }
     RecordWriter writer =
         new RecordWriter(
             state.getTransaction().getFeatureLevel(), stored.length + SPARE_BYTES, key);
-    writer.writeLong(usedBlockKeyCount);
-    writer.writeMessage(attributes.build());
-    elements.saveEntries(writer);
-    subscriptions.saveEntries(writer);
+    encodeInstance(writer);
     RecordSection updated = writer.toSection();
     if (hasEnded) {
       if (attributes.hasSuccession()) {
@@ -466,11 +462,19 @@ public final class Instance {
       }
     } else if (hadEnded && !attributes.hasSuccession()) {
       state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
-    } else if (embeddingMailbox != null) {
-      embeddingMailbox.embedInstance(key, updated);
+
     } else if (!updated.hasSameBytes(stored)) {
       putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
     }
+  }
+
+  /** Also writes the records of the spilled elements and of the variables. */
+  @Override
+  public void encodeInstance(RecordWriter writer) {
+    writer.writeLong(usedBlockKeyCount);
+    writer.writeMessage(attributes.build());
+    elements.saveEntries(writer);
+    subscriptions.saveEntries(writer);
   }
 
   private void updateTimerBound() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpillMap<O, V> {
   private static final int SPILLED_CAPACITY_BYTES = 256;
-  private static final int SPARE_COUNT = 3;
+  private static final int SPARE_COUNT = 2;
   private static final int MAX_LINEAR_SEARCH_COUNT = 32;
 
   /** Builds the storage key of a spilled entry. */
@@ -86,6 +86,10 @@ public final class SpillMap<O, V> {
       entry = entriesById.get(id);
     }
     return entry != null || spilledCount == 0 ? entry : readSpilled(id);
+  }
+
+  public boolean isLoaded(long id) {
+    return entriesById == null ? findIndex(id) >= 0 : entriesById.containsKey(id);
   }
 
   public void prefetchEntry(long id) {

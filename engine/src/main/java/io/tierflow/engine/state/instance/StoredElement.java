@@ -77,8 +77,9 @@ public final class StoredElement {
     return element;
   }
 
+  /** Writes all fields before {@link #variables} and {@link #details}. */
   @SuppressWarnings("EnumOrdinal")
-  void encode(RecordWriter writer) {
+  void encodeFields(RecordWriter writer) {
     writer.writeKey(key);
     writer.writeLong(index);
     writer.writeLong(
@@ -97,7 +98,5 @@ public final class StoredElement {
     for (long subscriptionKey : subscriptionKeys) {
       writer.writeKey(subscriptionKey);
     }
-    writer.writeSection(variables);
-    writer.writeSection(details);
   }
 }

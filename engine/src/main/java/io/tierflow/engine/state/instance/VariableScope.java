@@ -11,6 +11,8 @@ import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.RecordWriter;
+import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.LoopRecord;
 import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
@@ -53,7 +55,7 @@ public final class VariableScope implements VariableLookup {
   private final boolean isLoopBody;
 
   /** The large variables whose records a change has made obsolete. */
-  private final List<String> replacedLargeNames = new ArrayList<>();
+  private List<String> replacedLargeNames = List.of();
 
   private @Nullable VariableTable coldValues;
   private @Nullable LargeVariables largeVariables;
@@ -139,6 +141,7 @@ public final class VariableScope implements VariableLookup {
     state.getBudget().chargeVariableWrite(name, value);
     byte[] previous = values.putValue(name, value);
     if (previous != null && LargeVariables.isReference(previous)) {
+      replacedLargeNames = replacedLargeNames.isEmpty() ? new ArrayList<>() : replacedLargeNames;
       replacedLargeNames.add(name);
     }
     writtenBytes += value.length;
@@ -257,11 +260,13 @@ public final class VariableScope implements VariableLookup {
     return requireNonNull(findLocal(name));
   }
 
+  /** Writes the separate records. Must precede {@link #writeInlineVariables}. */
   void saveVariables() {
     if (!isChanged) {
       return;
     }
-    for (String name : replacedLargeNames) {
+    for (int index = 0; index < replacedLargeNames.size(); index++) {
+      String name = replacedLargeNames.get(index);
       if (isSmall(values.findValue(name))) {
         getLargeVariables().deleteValue(name);
       }
@@ -277,14 +282,23 @@ public final class VariableScope implements VariableLookup {
     }
     int volatileBytes =
         bufferedBytes > 0 && stored.hasColdVariables
-            ? element.getDetails().getVolatileVariableBytes()
+            ? element
+                .getDetails(ElementDetails.VOLATILE_VARIABLE_BYTES_FIELD_NUMBER)
+                .getVolatileVariableBytes()
             : 0;
     if (volatileBytes > 0 && countIdleChange(volatileBytes) > MAX_VOLATILE_IDLE_COUNT) {
       flushColdValues(0);
     } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes) {
       flushColdValues(MAX_VOLATILE_BYTES);
     }
-    stored.variables = values.packVariables(state.getTransaction().getFeatureLevel());
+  }
+
+  void writeInlineVariables(RecordWriter writer) {
+    if (isChanged) {
+      values.writeSection(writer);
+    } else {
+      writer.writeSection(stored.variables);
+    }
   }
 
   void deleteRecords() {
@@ -375,7 +389,10 @@ public final class VariableScope implements VariableLookup {
   /** Decides without a cold read, which the usual message must not need. */
   private boolean mayReachLimit(int addedCount) {
     return values.getVariableCount() + addedCount > ScopeSize.SAFE_COUNT
-        || (stored.hasColdVariables && element.getDetails().getHasManyColdVariables());
+        || (stored.hasColdVariables
+            && element
+                .getDetails(ElementDetails.HAS_MANY_COLD_VARIABLES_FIELD_NUMBER)
+                .getHasManyColdVariables());
   }
 
   private void checkRoomFor(Collection<JsonVariable> variables) {
@@ -401,7 +418,7 @@ public final class VariableScope implements VariableLookup {
   private VariableScope findMergeTarget(String name) {
     VariableScope scope = this;
     while (!scope.element.isProcess() && !scope.definesVariable(name)) {
-      scope = scope.element.getParent().getVariables();
+      scope = requireNonNull(scope.findOuterScope());
     }
     return scope;
   }
@@ -424,8 +441,16 @@ public final class VariableScope implements VariableLookup {
     return coldValues;
   }
 
+  /** Skips the scopes that certainly define no variable, apart from the process. */
   private @Nullable VariableScope findOuterScope() {
-    return element.isProcess() ? null : element.getParent().getVariables();
+    if (element.isProcess()) {
+      return null;
+    }
+    Element outer = element.getParent();
+    while (!outer.isProcess() && !outer.mayHaveVariables()) {
+      outer = outer.getParent();
+    }
+    return outer.getVariables();
   }
 
   private boolean definesVariable(String name) {

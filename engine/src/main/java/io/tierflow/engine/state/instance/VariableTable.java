@@ -19,19 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class VariableTable {
   private static final int MAX_LINEAR_SEARCH_COUNT = 24;
   private static final int SPARE_COUNT = 4;
+  private static final String[] NO_NAMES = {};
+  private static final byte[][] NO_VALUES = {};
+  private static final int[] NO_CODES = {};
   private static final int UNKNOWN_CODE = -1;
 
   /** The bytes of a small code and a small length. */
   private static final int FIELD_BYTES = 4;
 
   private final ExecutableProcess process;
-  private String[] names;
+  private String[] names = NO_NAMES;
 
   /** Null where a variable was removed. */
-  private byte[] @Nullable [] values;
+  private byte[] @Nullable [] values = NO_VALUES;
 
   /** The stored form of each name. */
-  private int[] codes;
+  private int[] codes = NO_CODES;
 
   private int length;
   private int removedCount;
@@ -39,9 +42,12 @@ final class VariableTable {
 
   VariableTable(RecordSection packed, ExecutableProcess process) {
     this.process = process;
+    if (packed.isEmpty()) {
+      return;
+    }
     RecordReader reader = new RecordReader(packed);
     length = reader.readInt();
-    names = new String[length + SPARE_COUNT];
+    names = new String[length + 1];
     values = new byte[names.length][];
     codes = new int[names.length];
     for (int index = 0; index < length; index++) {
@@ -103,6 +109,17 @@ final class VariableTable {
     }
   }
 
+  /** Writes the stored form as a section of {@code owner}. */
+  void writeSection(RecordWriter owner) {
+    if (getVariableCount() == 0) {
+      owner.writeSection(RecordSection.EMPTY);
+    } else {
+      RecordWriter writer = owner.beginSection(0);
+      writeVariables(writer);
+      owner.endSection(writer);
+    }
+  }
+
   RecordSection packVariables(int featureLevel) {
     if (getVariableCount() == 0) {
       return RecordSection.EMPTY;
@@ -116,18 +133,22 @@ final class VariableTable {
       }
     }
     RecordWriter writer = new RecordWriter(featureLevel, capacityBytes);
+    writeVariables(writer);
+    return writer.toSection();
+  }
+
+  private void writeVariables(RecordWriter writer) {
     writer.writeLong(getVariableCount());
     for (int index = 0; index < length; index++) {
       byte[] value = values[index];
       if (value != null) {
-        writer.writeLong(codes[index]);
+        writer.writeLong(getCode(index));
         if (codes[index] == 0) {
           writer.writeString(names[index]);
         }
         writer.writeByteArray(value);
       }
     }
-    return writer.toSection();
   }
 
   private int getCode(int index) {
@@ -163,9 +184,7 @@ final class VariableTable {
   /** Adds a variable in the removed state, and returns its index. */
   private int addName(String name) {
     if (length == names.length) {
-      names = Arrays.copyOf(names, 2 * length);
-      values = Arrays.copyOf(values, 2 * length);
-      codes = Arrays.copyOf(codes, 2 * length);
+      growArrays();
     }
     names[length] = name;
     codes[length] = UNKNOWN_CODE;
@@ -174,5 +193,16 @@ final class VariableTable {
     }
     removedCount++;
     return length++;
+  }
+
+  /** Arrays.copyOf would create the first two by reflection. See journal/leader-cost.md. */
+  private void growArrays() {
+    String[] oldNames = names;
+    byte[] @Nullable [] oldValues = values;
+    names = new String[2 * length + SPARE_COUNT];
+    values = new byte[names.length][];
+    codes = Arrays.copyOf(codes, names.length);
+    System.arraycopy(oldNames, 0, names, 0, length);
+    System.arraycopy(oldValues, 0, values, 0, length);
   }
 }

@@ -5,7 +5,6 @@ import io.tierflow.engine.schema.ElementDetailsOrBuilder;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.schema.TimerRecord;
-import java.util.Collections;
 
 /**
  * Converts the times in records of version 3 and earlier, which had no {@link InstanceClock}. A
@@ -32,9 +31,8 @@ final class Version3TimeMigration {
    */
   static ElementDetailsOrBuilder migrateDetails(Instance instance, ElementDetails details) {
     long inputMillis = Math.max(details.getLegacyMinStartMillis(), details.getLegacyMinEndMillis());
-    if (details.getLegacyJoinArrivalMillisCount() > 0) {
-      inputMillis =
-          Math.max(inputMillis, Collections.max(details.getLegacyJoinArrivalMillisMap().values()));
+    for (int index = 0; index < details.getLegacyJoinArrivalsCount(); index++) {
+      inputMillis = Math.max(inputMillis, details.getLegacyJoinArrivals(index).getMillis());
     }
     if (inputMillis == 0 && !hasLateStartedTimer(details)) {
       return details;
@@ -46,10 +44,7 @@ final class Version3TimeMigration {
         timer.setStartDelayMillis(timer.getOverdueMillis()).clearLegacyIsStartedLate();
       }
     }
-    return migrated
-        .clearLegacyMinStartMillis()
-        .clearLegacyMinEndMillis()
-        .clearLegacyJoinArrivalMillis();
+    return migrated.clearLegacyMinStartMillis().clearLegacyMinEndMillis().clearLegacyJoinArrivals();
   }
 
   private static boolean hasLateStartedTimer(ElementDetails details) {

@@ -166,7 +166,8 @@ public final class BufferedMessage {
 
   static long computePurgeTimeMillis(List<BufferedMessage> messages) {
     long timeMillis = 0;
-    for (BufferedMessage message : messages) {
+    for (int index = 0; index < messages.size(); index++) {
+      BufferedMessage message = messages.get(index);
       timeMillis = Math.max(timeMillis, message.getPurgeTimeMillis());
     }
     return timeMillis;
@@ -174,11 +175,12 @@ public final class BufferedMessage {
 
   static int estimateSizeBytes(List<BufferedMessage> messages) {
     int sizeBytes = 0;
-    for (BufferedMessage message : messages) {
+    for (int index = 0; index < messages.size(); index++) {
+      BufferedMessage message = messages.get(index);
       sizeBytes += OVERHEAD_BYTES + message.messageId.size() + message.requestId.size();
       sizeBytes += message.getInlineVariables().size();
-      for (String processId : message.startProcessIds) {
-        sizeBytes += processId.length();
+      for (int idIndex = 0; idIndex < message.startProcessIds.size(); idIndex++) {
+        sizeBytes += message.startProcessIds.get(idIndex).length();
       }
     }
     return sizeBytes;
@@ -211,7 +213,8 @@ public final class BufferedMessage {
 
   static void encodeList(List<BufferedMessage> messages, RecordWriter writer) {
     writer.writeLong(messages.size());
-    for (BufferedMessage message : messages) {
+    for (int index = 0; index < messages.size(); index++) {
+      BufferedMessage message = messages.get(index);
       writer.writeLong(message.publishTimeMillis);
       writer.writeLong(message.timeToLiveMillis);
       writer.writeByteString(message.messageId);

@@ -11,7 +11,6 @@ import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
 import java.util.Collection;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one name and correlation key, and the queues of their subscribers. */
@@ -67,12 +66,8 @@ public final class Channel {
     if (attributes.getLegacyUnansweredStartsCount() > 0) {
       getUnansweredMessages().migrateVersion3();
     }
-    this.groups =
-        new SubscriberGroups(
-            state,
-            this,
-            page -> mailbox.startKey(RecordKind.GROUP_PAGE).addString(name).addLong(page).build(),
-            reader);
+    this.groups = new SubscriberGroups(state, this, reader);
+
     this.subscribers = new SpillMap<>(state, mailbox, SUBSCRIBERS, reader);
     this.log = new MessageLog(state, this, reader);
     if (reader.getVersion() < 2 && !log.isEmpty()) {
@@ -197,8 +192,9 @@ public final class Channel {
 
   /** Removes the skipped ranges that are not needed from {@code limitMillis} on. */
   public void purgeRanges(long limitMillis) {
-    for (SubscriberGroup group : groups.loadAll()) {
-      rangePages.purgeRanges(group.getCursor(), limitMillis, log.getFirstPosition());
+    for (int index = 0, count = groups.loadAndCount(); index < count; index++) {
+      rangePages.purgeRanges(
+          groups.getLoaded(index).getCursor(), limitMillis, log.getFirstPosition());
     }
   }
 
@@ -255,7 +251,7 @@ public final class Channel {
   /** Drops the groups that carry no information, and returns whether the channel is then empty. */
   boolean removeUnusedState() {
     if (groups.isPaged() && getRetainedPosition() != storedRetainedPosition) {
-      groups.loadAll();
+      groups.loadAndCount();
     }
     long firstPosition = log.getFirstPosition();
     if (log.isEmpty() || attributes.getEarlyAcknowledgedEnd() <= firstPosition) {
@@ -265,13 +261,13 @@ public final class Channel {
         && attributes.getLargePageEnd() <= firstPosition >>> MessageLog.PAGE_BITS) {
       attributes.clearLargePageEnd();
     }
-    for (Iterator<SubscriberGroup> iterator = groups.getLoaded().iterator(); iterator.hasNext(); ) {
-      SubscriberGroup group = iterator.next();
+    for (int index = groups.getLoadedCount() - 1; index >= 0; index--) {
+      SubscriberGroup group = groups.getLoaded(index);
       if (!group.hasSubscribers()
           && !group.isAwaitingStart()
           && (log.isEmpty() || isAtOrBefore(group, firstPosition))) {
         rangePages.purgeRanges(group.getCursor(), Long.MAX_VALUE, Long.MAX_VALUE);
-        iterator.remove();
+        groups.removeLoaded(index);
       }
     }
     return groups.isEmpty()
@@ -302,8 +298,8 @@ public final class Channel {
   /** Derives the attribute that a record of version 1 lacks. */
   private long findUnconsumedPosition() {
     long position = log.getFirstPosition();
-    for (SubscriberGroup group : groups.getLoaded()) {
-      position = Math.max(position, group.getCursor().getPosition());
+    for (int index = 0; index < groups.getLoadedCount(); index++) {
+      position = Math.max(position, groups.getLoaded(index).getCursor().getPosition());
     }
     return isSignal() || position >= log.getEndPosition() ? 0 : position;
   }

@@ -16,7 +16,7 @@ public final class ConsumerCursor {
   long pendingSubscriberKey;
 
   /** Disjoint, in ascending order and below {@link #position}. */
-  final List<SkippedRange> skippedRanges = new ArrayList<>();
+  final List<SkippedRange> skippedRanges = new ArrayList<>(0);
 
   ConsumerCursor() {}
 
@@ -40,8 +40,8 @@ public final class ConsumerCursor {
     writer.writeLong(position);
     writer.writeKey(pendingSubscriberKey);
     writer.writeLong(skippedRanges.size());
-    for (SkippedRange range : skippedRanges) {
-      writer.writeMessage(range);
+    for (int index = 0; index < skippedRanges.size(); index++) {
+      writer.writeMessage(skippedRanges.get(index));
     }
   }
 }

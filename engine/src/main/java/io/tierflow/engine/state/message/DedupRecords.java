@@ -22,7 +22,9 @@ final class DedupRecords {
 
   static List<ByteString> getTokens(List<BufferedMessage> messages) {
     List<ByteString> tokens = new ArrayList<>();
-    messages.forEach(message -> tokens.addAll(message.getTokens()));
+    for (BufferedMessage message : messages) {
+      tokens.addAll(message.getTokens());
+    }
     return tokens;
   }
 

@@ -18,7 +18,9 @@ public final class Mailbox {
   private static final int MAX_INLINE_CHANNELS = 6;
 
   /** Room for a typical message, so that the buffer seldom grows. */
-  private static final int SPARE_CHANNEL_BYTES = 288;
+  private static final int SPARE_CHANNEL_BYTES = 256;
+
+  private static final int SPARE_INSTANCE_BYTES = 64;
 
   private static final int HEADER_BYTES = 32;
 
@@ -30,6 +32,11 @@ public final class Mailbox {
           Mailbox::decodeChannel,
           (_, channel, writer) -> channel.saveChannel(writer));
 
+  /** Writes an instance directly to its mailbox's record, which saves a copy. */
+  public interface InstanceEncoder {
+    void encodeInstance(RecordWriter writer);
+  }
+
   private final SlotRecords state;
   private final String correlationKey;
   private final ByteString storageKey;
@@ -37,9 +44,10 @@ public final class Mailbox {
   private final boolean hadStartLock;
   private long instanceKey;
   private RecordSection instanceSection;
+  private @Nullable InstanceEncoder instanceEncoder;
 
   /** Decoded on first use, because a step of the instance alone needs no channel. */
-  private RecordSection channelSection;
+  private final RecordSection channelSection;
 
   /** Null for a key without locks, until one is taken. */
   private @Nullable ProcessMap<StartLock> startLocks;
@@ -61,8 +69,8 @@ public final class Mailbox {
     this.instanceSection = reader.readSection();
     this.channelSection = reader.readSection();
     // Version 1 stored only the process ids of the locks.
-    for (String processId : reader.readStrings()) {
-      getStartLocks().addEntry(new StartLock(processId));
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+      getStartLocks().addEntry(new StartLock(reader.readString()));
     }
     if (!stored.isEmpty() && reader.hasRemaining()) {
       startLocks = decodeStartLocks(reader);
@@ -122,7 +130,7 @@ public final class Mailbox {
   }
 
   /** Returns the channels that this transaction may have changed. */
-  public Collection<Channel> getLoadedChannels() {
+  public List<Channel> getLoadedChannels() {
     return channels == null ? List.of() : channels.getLoadedEntries();
   }
 
@@ -135,7 +143,7 @@ public final class Mailbox {
   }
 
   public Collection<StartLock> loadStartLocks() {
-    return startLocks == null ? List.of() : startLocks.loadAllEntries();
+    return startLocks == null ? List.of() : startLocks.loadAllEntries().listValues();
   }
 
   public boolean isStartLocked(String processId) {
@@ -171,34 +179,47 @@ public final class Mailbox {
     return instanceSection;
   }
 
-  public void embedInstance(long key, RecordSection section) {
+  /** Replaces the embedded instance by a new one, or by none if {@code key} is 0. */
+  public void embedInstance(long key) {
     instanceKey = key;
-    instanceSection = section;
+    instanceSection = RecordSection.EMPTY;
+  }
+
+  /** Makes {@link #saveMailbox} write the embedded instance anew. */
+  public void setInstanceEncoder(InstanceEncoder encoder) {
+    instanceEncoder = encoder;
   }
 
   public void saveMailbox() {
-    if (channels != null) {
-      channelSection = saveChannels(channels);
+    RecordWriter writer =
+        new RecordWriter(
+            state.getTransaction().getFeatureLevel(),
+            stored.length
+                + HEADER_BYTES
+                + (channels == null ? 0 : SPARE_CHANNEL_BYTES)
+                + (instanceEncoder == null ? 0 : SPARE_INSTANCE_BYTES));
+    writer.writeKey(instanceKey);
+    if (instanceEncoder == null) {
+      writer.writeSection(instanceSection);
+    } else {
+      RecordWriter section = writer.beginSection(instanceKey);
+      instanceEncoder.encodeInstance(section);
+      writer.endSection(section);
     }
+    boolean hasChannels = saveChannels(writer);
     if (startLocks != null && startLocks.isEmpty()) {
       // Saving the map deletes its pages.
       startLocks.saveEntries(
           new RecordWriter(state.getTransaction().getFeatureLevel(), HEADER_BYTES));
       startLocks = null;
     }
-    if (instanceKey == 0 && channelSection.isEmpty() && startLocks == null) {
+    if (instanceKey == 0 && !hasChannels && startLocks == null) {
       if (!stored.isEmpty()) {
         state.getTransaction().delete(storageKey);
       }
       return;
     }
-    RecordWriter writer =
-        new RecordWriter(
-            state.getTransaction().getFeatureLevel(),
-            HEADER_BYTES + instanceSection.length + channelSection.length);
-    writer.writeKey(instanceKey);
-    writer.writeSection(instanceSection);
-    writer.writeSection(channelSection);
+
     writer.writeStrings(List.of());
     if (startLocks != null) {
       startLocks.saveEntries(writer);
@@ -209,7 +230,13 @@ public final class Mailbox {
     }
   }
 
-  private RecordSection saveChannels(SpillMap<Mailbox, Channel> loaded) {
+  /** Returns whether the mailbox has a channel. */
+  private boolean saveChannels(RecordWriter writer) {
+    SpillMap<Mailbox, Channel> loaded = channels;
+    if (loaded == null) {
+      writer.writeSection(channelSection);
+      return !channelSection.isEmpty();
+    }
     for (int index = loaded.getLoadedEntries().size() - 1; index >= 0; index--) {
       Channel channel = loaded.getLoadedEntries().get(index);
       if (channel.removeUnusedState()) {
@@ -220,17 +247,19 @@ public final class Mailbox {
       }
     }
     boolean isEmpty = loaded.getSize() == 0;
-    RecordWriter writer =
-        new RecordWriter(
-            state.getTransaction().getFeatureLevel(), channelSection.length + SPARE_CHANNEL_BYTES);
-    loaded.saveEntries(writer);
-    return isEmpty ? RecordSection.EMPTY : writer.toSection();
+    RecordWriter section = writer.beginSection(0);
+    loaded.saveEntries(section);
+    if (isEmpty) {
+      writer.discardSection(section);
+    } else {
+      writer.endSection(section);
+    }
+    return !isEmpty;
   }
 
   /** Decodes a record of the kind {@link RecordKind#CHANNEL}, for its inline subscribers. */
   public Collection<Subscriber> parseInlineSubscribers(ByteString channelRecord) {
-    return decodeChannel(new RecordReader(RecordSection.of(channelRecord)))
-        .getLoadedSubscribers();
+    return decodeChannel(new RecordReader(RecordSection.of(channelRecord))).getLoadedSubscribers();
   }
 
   private ProcessMap<StartLock> getStartLocks() {

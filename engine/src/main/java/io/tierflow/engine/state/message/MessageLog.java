@@ -7,9 +7,7 @@ import io.tierflow.engine.schema.PageRun;
 import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -53,7 +51,7 @@ public final class MessageLog {
   private final List<BufferedMessage> tail;
 
   /** Earlier pages that are deduplicated by fingerprint and purged on a later publish. */
-  private final List<PageSummary> summaries = new ArrayList<>();
+  private final List<PageSummary> summaries;
 
   private final PageRuns runs;
   private final MessagePages pages;
@@ -94,6 +92,11 @@ public final class MessageLog {
    */
   public record ExpiryTask(boolean isRun, long id, long purgeTimeMillis) {}
 
+  /** Receives messages that leave the log. */
+  public interface PurgeListener {
+    void onPurged(List<BufferedMessage> messages);
+  }
+
   MessageLog(SlotRecords state, Channel channel, RecordReader reader) {
     this.state = state;
     this.runs = new PageRuns(channel.getAttributes());
@@ -105,7 +108,9 @@ public final class MessageLog {
     this.maxPageExpiryMillis = reader.readLong();
     this.indexedPageCount = reader.readInt();
     this.firstIndexedPage = reader.readLong();
-    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+    int summaryCount = reader.readInt();
+    this.summaries = new ArrayList<>(summaryCount);
+    for (int index = 0; index < summaryCount; index++) {
       summaries.add(PageSummary.decode(reader));
     }
     this.tail = BufferedMessage.decodeList(reader);
@@ -153,7 +158,8 @@ public final class MessageLog {
    */
   public long getPurgeTimeMillis() {
     long timeMillis = BufferedMessage.computePurgeTimeMillis(tail);
-    for (PageSummary summary : summaries) {
+    for (int index = 0; index < summaries.size(); index++) {
+      PageSummary summary = summaries.get(index);
       timeMillis = Math.max(timeMillis, summary.purgeTimeMillis);
     }
     return timeMillis;
@@ -162,7 +168,8 @@ public final class MessageLog {
   /** Returns the size of the summarized pages, each rounded down. */
   public long getSummarizedKibibytes() {
     long total = 0;
-    for (PageSummary summary : summaries) {
+    for (int index = 0; index < summaries.size(); index++) {
+      PageSummary summary = summaries.get(index);
       total += summary.sizeKibibytes;
     }
     return total;
@@ -189,7 +196,9 @@ public final class MessageLog {
     while (position < getEndPosition()) {
       long page = findRetainedPage(position >>> PAGE_BITS);
       prefetchPagesAfter(page);
-      for (BufferedMessage message : readPage(page)) {
+      List<BufferedMessage> messages = readPage(page);
+      for (int index = 0; index < messages.size(); index++) {
+        BufferedMessage message = messages.get(index);
         if (message.getPosition() < position) {
           continue;
         }
@@ -209,6 +218,9 @@ public final class MessageLog {
 
   /** Returns the first message at or after {@code startPosition}, whatever the budget. */
   public @Nullable BufferedMessage findMessage(long startPosition) {
+    if (startPosition >= endPosition) {
+      return null;
+    }
     SearchResult result = searchMessages(startPosition, _ -> true);
     while (result.message() == null && result.position() < endPosition) {
       result = searchMessages(result.position(), _ -> true);
@@ -245,7 +257,8 @@ public final class MessageLog {
     List<ByteString> tokens = probe.getTokens();
     for (ByteString token : tokens) {
       int fingerprint = BufferedMessage.computeFingerprint(token);
-      for (PageSummary summary : summaries.reversed()) {
+      for (int index = summaries.size() - 1; index >= 0; index--) {
+        PageSummary summary = summaries.get(index);
         if (summary.containsFingerprint(fingerprint)
             && DedupRecords.getTokens(readPage(summary.page)).contains(token)) {
           candidates.addAll(readPage(summary.page));
@@ -253,8 +266,10 @@ public final class MessageLog {
         }
       }
     }
-    for (long page : dedupRecords.findPages(tokens, hasIndexedPages(), runs.getRuns())) {
-      candidates.addAll(readPage(page));
+    if (hasIndexedPages() || !runs.isEmpty()) {
+      for (long page : dedupRecords.findPages(tokens, hasIndexedPages(), runs.getRuns())) {
+        candidates.addAll(readPage(page));
+      }
     }
     return candidates;
   }
@@ -276,17 +291,16 @@ public final class MessageLog {
    * Removes the tail's messages and the summarized pages with a purge time before the limit.
    * Returns false if it has left pages that were too large to read.
    *
-   * @param minReportedPosition {@code onPurged} gets at least the messages from this position on
+   * @param minReportedPosition {@code listener} gets at least the messages from this position on
    */
-  public boolean purgeMessages(
-      long limitMillis, long minReportedPosition, Consumer<List<BufferedMessage>> onPurged) {
+  public boolean purgeMessages(long limitMillis, long minReportedPosition, PurgeListener listener) {
     for (int index = tail.size() - 1; index >= 0; index--) {
       if (tail.get(index).getPurgeTimeMillis() < limitMillis) {
-        onPurged.accept(List.of(tail.remove(index)));
+        listener.onPurged(List.of(tail.remove(index)));
       }
     }
-    for (Iterator<PageSummary> iterator = summaries.iterator(); iterator.hasNext(); ) {
-      PageSummary summary = iterator.next();
+    for (int index = 0; index < summaries.size(); index++) {
+      PageSummary summary = summaries.get(index);
       if (summary.purgeTimeMillis >= limitMillis) {
         continue;
       }
@@ -294,11 +308,11 @@ public final class MessageLog {
         if (!pages.hasReadCapacity()) {
           return false;
         }
-        onPurged.accept(readPage(summary.page));
+        listener.onPurged(readPage(summary.page));
       }
       pages.deletePage(
           summary.page, summary.sizeKibibytes >= MessagePages.MAX_INLINE_VARIABLE_KIBIBYTES);
-      iterator.remove();
+      summaries.remove(index--);
     }
     return true;
   }
@@ -336,13 +350,10 @@ public final class MessageLog {
    * Deletes a run whose purge time is before the limit, as far as the budget allows. Returns 0 if
    * it is gone, or else its purge time.
    *
-   * @param minReportedPosition {@code onPurged} gets at least the messages from this position on
+   * @param minReportedPosition {@code listener} gets at least the messages from this position on
    */
   public long expireRun(
-      long id,
-      long limitMillis,
-      long minReportedPosition,
-      Consumer<List<BufferedMessage>> onPurged) {
+      long id, long limitMillis, long minReportedPosition, PurgeListener listener) {
     PageRun run = runs.getRun(id);
     if (run.getPurgeTimeMillis() >= limitMillis) {
       return run.getPurgeTimeMillis();
@@ -359,7 +370,7 @@ public final class MessageLog {
     while (page < endPage && (page == run.getFirstPage() || pages.allowsRead())) {
       List<BufferedMessage> messages = readPage(page);
       dedupRecords.deleteRunPage(run, messages);
-      onPurged.accept(messages);
+      listener.onPurged(messages);
       pages.deletePage(page++);
     }
     runs.removePagesBefore(id, page);
@@ -465,7 +476,8 @@ public final class MessageLog {
     writer.writeLong(indexedPageCount);
     writer.writeLong(firstIndexedPage);
     writer.writeLong(summaries.size());
-    for (PageSummary summary : summaries) {
+    for (int index = 0; index < summaries.size(); index++) {
+      PageSummary summary = summaries.get(index);
       summary.encode(writer);
     }
     BufferedMessage.encodeList(tail, writer);
@@ -555,7 +567,8 @@ public final class MessageLog {
   private long findRetainedPage(long minPage) {
     long page = indexedPageCount > 0 ? Math.max(minPage, firstIndexedPage) : getTailPage();
     page = Math.min(page, runs.findPage(minPage));
-    for (PageSummary summary : summaries) {
+    for (int index = 0; index < summaries.size(); index++) {
+      PageSummary summary = summaries.get(index);
       if (summary.page >= minPage) {
         return Math.min(page, summary.page);
       }

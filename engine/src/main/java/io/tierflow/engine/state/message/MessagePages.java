@@ -34,10 +34,14 @@ public final class MessagePages {
   private final SlotRecords state;
   private final Channel channel;
   private final TimeToLiveRestarts restarts;
-  private final Map<Long, List<BufferedMessage>> loadedPages = new HashMap<>();
+
+  /**
+   * Immutable while it is empty, like {@link #absentPages}. Most transactions use only the tail.
+   */
+  private Map<Long, List<BufferedMessage>> loadedPages = Map.of();
 
   /** The loaded pages that have no record. A page whose messages were removed keeps its record. */
-  private final Set<Long> absentPages = new HashSet<>();
+  private Set<Long> absentPages = Set.of();
 
   MessagePages(SlotRecords state, Channel channel, TimeToLiveRestarts restarts) {
     this.state = state;
@@ -64,7 +68,7 @@ public final class MessagePages {
   }
 
   List<BufferedMessage> readPage(long page) {
-    return loadedPages.computeIfAbsent(page, this::loadPage);
+    return editLoadedPages().computeIfAbsent(page, this::loadPage);
   }
 
   boolean hasRecord(long page) {
@@ -84,7 +88,7 @@ public final class MessagePages {
 
   /** Lets the transaction read a page that it creates at its end. */
   void addUnwrittenPage(long page, List<BufferedMessage> messages) {
-    loadedPages.put(page, messages);
+    editLoadedPages().put(page, messages);
   }
 
   /** Writes a new page, and returns the size of its records in bytes. */
@@ -107,7 +111,7 @@ public final class MessagePages {
     BufferedMessage.encodeList(messages, writer);
     ByteString bytes = writer.toSection().asByteString();
     state.getTransaction().put(startKey(page).build(), bytes);
-    loadedPages.put(page, messages);
+    editLoadedPages().put(page, messages);
     return bytes.size();
   }
 
@@ -132,13 +136,23 @@ public final class MessagePages {
     if (mayHaveVariablesRecord) {
       state.getTransaction().delete(createVariablesKey(page));
     }
-    loadedPages.put(page, List.of());
-    absentPages.add(page);
+    editLoadedPages().put(page, List.of());
+    markAbsent(page);
   }
 
   /** The range includes the pages' variables, whose keys extend those of the pages. */
   void deletePages(long startPage, long endPage) {
     state.getTransaction().deleteRange(startKey(startPage).build(), startKey(endPage).build());
+  }
+
+  private Map<Long, List<BufferedMessage>> editLoadedPages() {
+    loadedPages = loadedPages.isEmpty() ? new HashMap<>() : loadedPages;
+    return loadedPages;
+  }
+
+  private void markAbsent(long page) {
+    absentPages = absentPages.isEmpty() ? new HashSet<>() : absentPages;
+    absentPages.add(page);
   }
 
   private List<BufferedMessage> loadPage(long page) {
@@ -149,7 +163,7 @@ public final class MessagePages {
     }
     ByteString stored = transaction.get(startKey(page).build());
     if (stored == null) {
-      absentPages.add(page);
+      markAbsent(page);
       return List.of();
     }
     List<BufferedMessage> messages =

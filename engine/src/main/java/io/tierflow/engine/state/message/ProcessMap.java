@@ -8,12 +8,11 @@ import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
+import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,11 @@ final class ProcessMap<V> {
   /** Replaces the number of inline entries, and is followed by the mask of the stored pages. */
   private static final int PAGED = -1;
 
+  /** Names the records of one map. */
+  interface PageOwner {
+    ByteString createPageKey(int page);
+  }
+
   /** How the entries of one map are stored. */
   interface Layout<V> {
     String getProcessId(V entry);
@@ -43,8 +47,8 @@ final class ProcessMap<V> {
 
   private final SlotRecords state;
   private final Layout<V> layout;
-  private final IntFunction<ByteString> createPageKey;
-  private final Map<String, V> entries = new LinkedHashMap<>(2);
+  private final PageOwner owner;
+  private final SmallMap<String, V> entries = new SmallMap<>();
 
   /** One bit per page that has a record. Without any, the entries are inline. */
   private int storedPages;
@@ -54,14 +58,10 @@ final class ProcessMap<V> {
 
   private int unloadedPages;
 
-  ProcessMap(
-      SlotRecords state,
-      Layout<V> layout,
-      IntFunction<ByteString> createPageKey,
-      RecordReader reader) {
+  ProcessMap(SlotRecords state, Layout<V> layout, PageOwner owner, RecordReader reader) {
     this.state = state;
     this.layout = layout;
-    this.createPageKey = createPageKey;
+    this.owner = owner;
     int count = reader.readInt();
     if (count == PAGED) {
       storedPages = reader.readFixedInt();
@@ -94,27 +94,27 @@ final class ProcessMap<V> {
     if (unloadedPages != 0) {
       loadPages(1 << getPage(processId));
     }
-    return entries.get(processId);
+    return entries.findValue(processId);
   }
 
   /** Adds an entry for which {@link #findEntry} has returned null. */
   void addEntry(V entry) {
-    entries.put(layout.getProcessId(entry), entry);
+    entries.addEntry(layout.getProcessId(entry), entry);
   }
 
   /** Removes an entry that is in memory. */
   void removeEntry(String processId) {
-    entries.remove(processId);
+    entries.removeKey(processId);
   }
 
-  /** Returns a live view of the entries that are in memory. */
-  Collection<V> getLoadedEntries() {
-    return entries.values();
+  /** Returns a live view of the entries that are in memory. The caller may only remove entries. */
+  SmallMap<String, V> getLoadedEntries() {
+    return entries;
   }
 
-  Collection<V> loadAllEntries() {
+  SmallMap<String, V> loadAllEntries() {
     loadPages(unloadedPages);
-    return entries.values();
+    return entries;
   }
 
   /** Reads the pages whose bits are set in {@code pageMask}, in one round. */
@@ -125,13 +125,12 @@ final class ProcessMap<V> {
     }
     state.getBudget().chargeRead();
     for (int pages = missingPages; pages != 0; pages &= pages - 1) {
-      state.getTransaction().prefetchKey(createPageKey.apply(Integer.numberOfTrailingZeros(pages)));
+      state.getTransaction().prefetchKey(owner.createPageKey(Integer.numberOfTrailingZeros(pages)));
     }
     for (int pages = missingPages; pages != 0; pages &= pages - 1) {
       int page = Integer.numberOfTrailingZeros(pages);
       RecordSection record =
-          RecordSection.of(
-              requireNonNull(state.getTransaction().get(createPageKey.apply(page))));
+          RecordSection.of(requireNonNull(state.getTransaction().get(owner.createPageKey(page))));
       RecordReader reader = new RecordReader(record);
       decodeEntries(reader, reader.readInt(), true);
       loadedPages.put(page, record);
@@ -140,38 +139,45 @@ final class ProcessMap<V> {
   }
 
   /** Writes the pages that changed, and adds the rest to the owner's record. */
-  void saveEntries(RecordWriter owner) {
-    if (isPaged() || entries.size() > MAX_INLINE_COUNT) {
+  void saveEntries(RecordWriter writer) {
+    if (isPaged() || entries.getSize() > MAX_INLINE_COUNT) {
       savePages();
     }
     if (isPaged()) {
-      owner.writeLong(PAGED);
-      owner.writeFixedInt(storedPages);
+      writer.writeLong(PAGED);
+      writer.writeFixedInt(storedPages);
     } else {
-      encodeEntries(owner, entries.values(), false);
+      writer.writeLong(entries.getSize());
+      for (int index = 0; index < entries.getSize(); index++) {
+        layout.encodeEntry(entries.getValue(index), writer, false);
+      }
     }
   }
 
   private void savePages() {
     Map<Integer, List<V>> entriesByPage = new LinkedHashMap<>();
     loadedPages.keySet().forEach(page -> entriesByPage.put(page, new ArrayList<>()));
-    entries.forEach((processId, entry) ->
-        entriesByPage.computeIfAbsent(getPage(processId), _ -> new ArrayList<>()).add(entry));
+    for (V entry : entries.listValues()) {
+      entriesByPage
+          .computeIfAbsent(getPage(layout.getProcessId(entry)), _ -> new ArrayList<>())
+          .add(entry);
+    }
     entriesByPage.forEach(this::savePage);
   }
 
   private void savePage(int page, List<V> pageEntries) {
     if (pageEntries.isEmpty()) {
-      state.getTransaction().delete(createPageKey.apply(page));
+      state.getTransaction().delete(owner.createPageKey(page));
       storedPages &= ~(1 << page);
       return;
     }
     RecordWriter writer =
         new RecordWriter(state.getTransaction().getFeatureLevel(), PAGE_CAPACITY_BYTES);
-    encodeEntries(writer, pageEntries, true);
+    writer.writeLong(pageEntries.size());
+    pageEntries.forEach(entry -> layout.encodeEntry(entry, writer, true));
     RecordSection record = writer.toSection();
     if (!record.hasSameBytes(loadedPages.getOrDefault(page, RecordSection.EMPTY))) {
-      state.getTransaction().put(createPageKey.apply(page), record.copyToByteString());
+      state.getTransaction().put(owner.createPageKey(page), record.copyToByteString());
     }
     storedPages |= 1 << page;
   }
@@ -179,13 +185,6 @@ final class ProcessMap<V> {
   private void decodeEntries(RecordReader reader, int count, boolean isInPage) {
     for (int remaining = count; remaining > 0; remaining--) {
       addEntry(layout.decodeEntry(reader, isInPage));
-    }
-  }
-
-  private void encodeEntries(RecordWriter writer, Collection<V> encoded, boolean isInPage) {
-    writer.writeLong(encoded.size());
-    for (V entry : encoded) {
-      layout.encodeEntry(entry, writer, isInPage);
     }
   }
 }

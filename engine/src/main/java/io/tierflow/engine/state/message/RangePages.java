@@ -10,6 +10,7 @@ import io.tierflow.engine.state.SlotRecords;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a cursor's record small while the purge watermark stands still. A run of skipped ranges
@@ -20,7 +21,7 @@ final class RangePages {
 
   private final SlotRecords state;
   private final Mailbox mailbox;
-  private final Map<Long, List<SkippedRange>> rangesByPageId = new HashMap<>(0);
+  private @Nullable Map<Long, List<SkippedRange>> rangesByPageId;
 
   RangePages(SlotRecords state, Mailbox mailbox) {
     this.state = state;
@@ -75,6 +76,9 @@ final class RangePages {
   }
 
   private List<SkippedRange> readPage(long pageId) {
+    if (rangesByPageId == null) {
+      rangesByPageId = new HashMap<>();
+    }
     return rangesByPageId.computeIfAbsent(
         pageId,
         _ ->

@@ -1,20 +1,20 @@
 package io.tierflow.engine.state.message;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.state.SlotRecords;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of a channel. If they are in pages, the channel's record summarizes each page, so that
  * only a publication or a purge has to read them all.
  */
-public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup> {
+public final class SubscriberGroups
+    implements ProcessMap.Layout<SubscriberGroup>, ProcessMap.PageOwner {
   /** Above every position of a message. */
   public static final long NO_POSITION = Long.MAX_VALUE;
 
@@ -33,13 +33,10 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
   /** One bit per page with a group whose matching the channel's task has to continue. */
   private int unmatchedPages;
 
-  SubscriberGroups(
-      SlotRecords state,
-      Channel channel,
-      IntFunction<ByteString> createPageKey,
-      RecordReader reader) {
+  SubscriberGroups(SlotRecords state, Channel channel, RecordReader reader) {
+
     this.channel = channel;
-    groups = new ProcessMap<>(state, this, createPageKey, reader);
+    groups = new ProcessMap<>(state, this, this, reader);
     if (groups.isPaged()) {
       deliveringPages = reader.readFixedInt();
       unmatchedPages = reader.readFixedInt();
@@ -53,13 +50,32 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
     }
   }
 
-  /** Returns a live view of the groups that are in memory, which include all that have changed. */
-  public Collection<SubscriberGroup> getLoaded() {
-    return groups.getLoadedEntries();
+  /** Counts the groups that are in memory, which include all that have changed. */
+  public int getLoadedCount() {
+    return groups.getLoadedEntries().getSize();
   }
 
-  public Collection<SubscriberGroup> loadAll() {
-    return groups.loadAllEntries();
+  public SubscriberGroup getLoaded(int index) {
+    return groups.getLoadedEntries().getValue(index);
+  }
+
+  /** Reads all pages, and returns a copy of the list of groups. */
+  public List<SubscriberGroup> loadAll() {
+    return groups.loadAllEntries().listValues();
+  }
+
+  /** Reads all pages, and returns {@link #getLoadedCount}. */
+  public int loadAndCount() {
+    return groups.loadAllEntries().getSize();
+  }
+
+  void removeLoaded(int index) {
+    groups.getLoadedEntries().removeEntry(index);
+  }
+
+  @Override
+  public ByteString createPageKey(int page) {
+    return channel.startKey(RecordKind.GROUP_PAGE).addLong(page).build();
   }
 
   /** Returns a position from which all messages are live, or {@link #NO_POSITION}. */
@@ -68,7 +84,8 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
     for (int pages = groups.getUnloadedPages(); pages != 0; pages &= pages - 1) {
       position = Math.min(position, firstLivePositions[Integer.numberOfTrailingZeros(pages)]);
     }
-    for (SubscriberGroup group : getLoaded()) {
+    for (int index = 0; index < getLoadedCount(); index++) {
+      SubscriberGroup group = getLoaded(index);
       position = Math.min(position, getFirstLivePosition(group));
     }
     return position;
@@ -87,7 +104,8 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
   }
 
   public boolean isAnyDelivering() {
-    for (SubscriberGroup group : getLoaded()) {
+    for (int index = 0; index < getLoadedCount(); index++) {
+      SubscriberGroup group = getLoaded(index);
       if (group.isDelivering()) {
         return true;
       }
@@ -113,7 +131,9 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
     int pageMask = groups.isPaged() ? Integer.lowestOneBit(unmatchedPages) : ALL_PAGES;
     unmatchedPages &= ~pageMask;
     groups.loadPages(pageMask);
-    return getLoaded().stream().filter(group -> (getPageMask(group) & pageMask) != 0).toList();
+    return groups.getLoadedEntries().listValues().stream()
+        .filter(group -> (getPageMask(group) & pageMask) != 0)
+        .toList();
   }
 
   @Override
@@ -166,7 +186,8 @@ public final class SubscriberGroups implements ProcessMap.Layout<SubscriberGroup
         positions,
         page -> (unloadedPages & (1 << page)) == 0 ? NO_POSITION : firstLivePositions[page]);
     deliveringPages &= unloadedPages;
-    for (SubscriberGroup group : getLoaded()) {
+    for (int index = 0; index < getLoadedCount(); index++) {
+      SubscriberGroup group = getLoaded(index);
       int page = ProcessMap.getPage(group.getProcessId());
       positions[page] = Math.min(positions[page], getFirstLivePosition(group));
       deliveringPages |= group.isDelivering() ? 1 << page : 0;

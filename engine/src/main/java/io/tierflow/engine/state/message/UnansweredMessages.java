@@ -2,10 +2,11 @@ package io.tierflow.engine.state.message;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.schema.ChannelAttributes;
+import io.tierflow.engine.schema.LegacyTime;
 import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.schema.StartGeneration;
 import io.tierflow.engine.state.SlotRecords;
-import java.util.TreeMap;
+import java.util.Comparator;
 import java.util.function.ToLongFunction;
 
 /**
@@ -102,9 +103,9 @@ public final class UnansweredMessages {
 
   /** Gives each message that a record of version 3 names a generation of its own. */
   void migrateVersion3() {
-    new TreeMap<>(attributes.getLegacyUnansweredStartsMap())
-        .forEach(
-            (position, publishMillis) -> addGeneration(position, publishMillis).setMessageCount(1));
+    attributes.getLegacyUnansweredStartsList().stream()
+        .sorted(Comparator.comparingLong(LegacyTime::getId))
+        .forEach(start -> addGeneration(start.getId(), start.getMillis()).setMessageCount(1));
     attributes.clearLegacyUnansweredStarts();
   }
 
