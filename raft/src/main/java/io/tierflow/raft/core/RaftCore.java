@@ -271,7 +271,10 @@ public final class RaftCore {
     } else if (roles.getRole() instanceof Follower(ReplicaId leaderId)) {
       // Without a leader, the follower is waiting for the candidate that it voted for.
       ReplicaId awaited = leaderId != null ? leaderId : log.getHardState().getVote();
-      if (awaited.getNodeId() == nodeId && awaited.getDiskId() != 0) {
+      // A node can have two connections, and the second reset must not postpone the campaign.
+      if (awaited.getNodeId() == nodeId
+          && awaited.getDiskId() != 0
+          && !election.isCampaignScheduled()) {
         election.suspectLeader("the connection to node " + nodeId + " was reset");
       }
     }

@@ -49,6 +49,32 @@ class ElectionTest {
   }
 
   @Test
+  void secondResetDoesNotPostponeTheCampaign() {
+    // The next leader needs the vote of the third node.
+    measureFailoverMillis(cluster, leader::killProcess);
+    cluster.runForMillis(500);
+    int leaderId = cluster.findLeader().nodeId;
+    TestNode voter = cluster.getNode(3 - leaderId);
+    List<Integer> candidateIds = new ArrayList<>();
+    cluster.network.addFilter((fromNodeId, _, envelope) -> {
+      if (envelope.getRaft().hasVoteRequest()) {
+        candidateIds.add(fromNodeId);
+      }
+
+      return 0;
+    });
+    cluster.getNode(leaderId).process.setPaused(true);
+    voter.host.onConnectionReset(leaderId);
+    cluster.runForMillis(15);
+    voter.host.onConnectionReset(leaderId);
+
+    // Node 0 precedes the voter in rank, which delays its campaign by 20 ms.
+    cluster.runForMillis(10);
+
+    assertThat(candidateIds).contains(voter.nodeId);
+  }
+
+  @Test
   void pauseElectsInOneTermAfterOneTimeout() {
     for (int seed = 0; seed < 50; seed++) {
       TestCluster seeded = TestCluster.start(seed, TestCluster.SETTINGS, 3);
