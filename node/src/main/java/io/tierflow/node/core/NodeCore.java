@@ -86,6 +86,7 @@ public final class NodeCore implements Network.Listener {
   private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
   private Supplier<List<String>> damageSource = List::of;
   private IntConsumer featureLevelListener = _ -> {};
+  private Runnable failoverListener = () -> {};
 
   /** The first of {@code contexts} is the main loop. {@code observer} runs on any of them. */
   public NodeCore(
@@ -241,6 +242,11 @@ public final class NodeCore implements Network.Listener {
     featureLevelListener = listener;
   }
 
+  /** {@code listener} runs when this node is about to get leaderships or another node's clients. */
+  public void setFailoverListener(Runnable listener) {
+    failoverListener = listener;
+  }
+
   public void setDamageSource(Supplier<List<String>> source) {
     damageSource = source;
   }
@@ -313,7 +319,9 @@ public final class NodeCore implements Network.Listener {
 
   @Override
   public void onConnectionReset(int nodeId) {
-    lastProbeNanosByNode.remove(nodeId);
+    if (lastProbeNanosByNode.remove(nodeId) != null) {
+      failoverListener.run();
+    }
     replicaLoops.runOnAll(loop -> {
       loop.getReplicas().onConnectionReset(nodeId);
       loop.getPartitions().onConnectionReset(nodeId);
@@ -452,6 +460,7 @@ public final class NodeCore implements Network.Listener {
     @Override
     public void onLeadershipStarted(LeaderHint leader) {
       hasLedPartition |= leader.getGroupId() != Groups.CONTROL_GROUP_ID;
+      failoverListener.run();
       announceLeadership(leader);
     }
 

@@ -32,6 +32,17 @@ class LoopPacerTest {
     assertThat(pacer.getPeriodNanos()).isZero();
   }
 
+  @Test
+  void hasNoPeriodWhileItIsSuspended() {
+    runLoad(2, 1);
+    pacer.suspendPacing(1);
+    pacer.addSample(2);
+    assertThat(pacer.getPeriodNanos()).isZero();
+
+    pacer.addSample(2);
+    assertThat(pacer.getPeriodNanos()).isPositive();
+  }
+
   /** Only the cost of iterations falls with the period. Returns the final utilization. */
   private double runLoad(double messageUtilization, double iterationUtilization) {
     double utilization = 0;

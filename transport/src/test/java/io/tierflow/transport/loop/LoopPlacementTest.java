@@ -62,6 +62,17 @@ class LoopPlacementTest {
   }
 
   @Test
+  void spreadsAtOnceAndMergesAfterTheHold() {
+    addSamples(100, 0.1, 0.1, 0.2, 0.2, 0.2);
+    placement.spreadLoops();
+    addSamples(LoopPlacement.HOLD_SAMPLE_COUNT, 0.1, 0.1, 0.2, 0.2, 0.2);
+    assertThat(getThreadIndexes()).containsExactly(0, 0, 1, 2, 3);
+
+    addSamples(1, 0.1, 0.1, 0.2, 0.2, 0.2);
+    assertThat(placement.getThreadCount()).isEqualTo(1);
+  }
+
+  @Test
   void settlesUnderAnySteadyLoad() {
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 200; trial++) {
