@@ -290,7 +290,13 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public void onRoutingChanged() {
-    outboxes.forEach(Outbox::resendAll);
+    outboxes.forEach(Outbox::rerouteEntries);
+    services.signalBarrier().sendQueries();
+  }
+
+  @Override
+  public void onLeaderChanged(int partitionId) {
+    outboxes.forEach(outbox -> outbox.resendEntries(partitionId));
     services.signalBarrier().sendQueries();
   }
 

@@ -160,11 +160,13 @@ final class ActivePartition {
     }
   }
 
-  void onRoutingChanged(boolean leaderChanged) {
+  void onRoutingChanged() {
     engine.onRoutingChanged();
-    if (leaderChanged) {
-      handoffSource.onLeaderChanged();
-    }
+  }
+
+  void onLeaderChanged(int partitionId) {
+    engine.onLeaderChanged(partitionId);
+    handoffSource.onLeaderChanged();
   }
 
   void onConnectionReset(int nodeId) {

@@ -135,6 +135,9 @@ record CounterEngine(EngineHost host) implements Engine {
   public void onRoutingChanged() {}
 
   @Override
+  public void onLeaderChanged(int partitionId) {}
+
+  @Override
   public long getPurgeBoundMillis() {
     return host.getTimeMillis();
   }

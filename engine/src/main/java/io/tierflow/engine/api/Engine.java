@@ -72,8 +72,11 @@ public interface Engine {
   /** Called about every 20 ms of monotonic time. */
   void onTick();
 
-  /** A leader or a slot owner changed, so unacknowledged slot commands should be resent now. */
+  /** A slot owner or any leader may have changed, so unacknowledged slot commands should be resent now. */
   void onRoutingChanged();
+
+  /** {@code partitionId} has a new leader, which lacks the commands that its predecessor queued. */
+  void onLeaderChanged(int partitionId);
 
   /** {@link EngineHost#getTimeOffsetMillis} has changed for some slots. */
   default void onTimeOffsetsChanged() {}

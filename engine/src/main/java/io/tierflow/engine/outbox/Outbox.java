@@ -280,18 +280,32 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     isBoundStale = true;
   }
 
-  public void resendAll() {
+  public void rerouteEntries() {
     trackedCountsByTarget.clear();
     for (TrackedEntry entry : trackedEntries.values()) {
       entry.target =
           new Target(host.getRoutedPartitionId(entry.targetSlot), entry.target.commandKind());
       trackedCountsByTarget.merge(entry.target, 1, Integer::sum);
-      // The new owner or leader may not serve yet.
-      entry.timeoutMillis = getFirstTimeoutMillis(entry);
-      enqueueEntry(entry, true);
+      restartEntry(entry);
     }
 
     resendDueEntries();
+  }
+
+  public void resendEntries(int partitionId) {
+    for (TrackedEntry entry : trackedEntries.values()) {
+      if (entry.target.partitionId() == partitionId) {
+        restartEntry(entry);
+      }
+    }
+
+    resendDueEntries();
+  }
+
+  private void restartEntry(TrackedEntry entry) {
+    // The new owner or leader may not serve yet.
+    entry.timeoutMillis = getFirstTimeoutMillis(entry);
+    enqueueEntry(entry, true);
   }
 
   public void onTick() {
