@@ -149,8 +149,8 @@ public final class WorkflowEngine implements Engine {
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes =
         List.of(leases, dueTasks, services.requestRecords().getIndex(), suspendedStarts.getIndex());
-    List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
-    probedIndexes.addAll(outboxes);
+    List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(outboxes);
+    probedIndexes.addAll(dueIndexes);
     probedIndexes.add(jobDispatcher);
     this.slotProbe = new SlotProbe(host, probedIndexes);
   }

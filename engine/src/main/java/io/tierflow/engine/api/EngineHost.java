@@ -84,6 +84,19 @@ public interface EngineHost {
       Consumer<List<List<KeyValue>>> callback);
 
   /**
+   * Like {@link #scanRanges}, for the records that slots had when {@link #findIndexBounds} returned
+   * their bounds. Callers wait for these, so it waits neither for later transactions nor for the
+   * scans of background work.
+   */
+  default void scanInheritedRanges(
+      List<KeyRange> ranges,
+      int maxCount,
+      int maxTotalBytes,
+      Consumer<List<List<KeyValue>>> callback) {
+    scanRanges(ranges, maxCount, maxTotalBytes, callback);
+  }
+
+  /**
    * Returns, for each slot, one key per index that may have entries, without a scan. No entry of a
    * transaction that has succeeded so far precedes its index's key.
    */

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells each index which of the acquired slots it must scan, and from which key. */
 public final class SlotProbe {
-  /** Bounds the time for which one batch occupies the event loop. */
-  private static final int MAX_SLOTS_PER_BATCH = 256;
+  /**
+   * Bounds the time for which one batch occupies the event loop, to a few milliseconds. Each later
+   * batch waits for a commit and its apply, and so do the calls that need its slots.
+   */
+  private static final int MAX_SLOTS_PER_BATCH = 4_096;
 
   /** An index that treats an acquired slot as unknown until it is probed. */
   public interface ProbedIndex {

@@ -32,6 +32,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +69,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   /** Below the sequence of any open that was written in this term. */
   private static final long SCANNED_SEQUENCE = 0;
-
-  /** Its queue holds the acquired slots, whose entries have not been read yet. */
-  private static final Target UNKNOWN_TARGET = new Target(Integer.MIN_VALUE, CommandKind.OTHER);
 
   private final EngineHost host;
   private final RecordKind kind;
@@ -123,15 +121,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     void sendOrHold(
         Transaction transaction, ThrownSignal signal, Runnable send, EngineHost.Task retry);
   }
-
-  /** The answer to each kind can depend on the later kinds, which must not queue behind it. */
-  private enum CommandKind {
-    OPEN,
-    OTHER,
-    CLOSE
-  }
-
-  private record Target(int partitionId, CommandKind commandKind) {}
 
   /** Commands that stay unanswered must not delay new ones. */
   private record WindowId(Target target, boolean isForResends) {}
@@ -258,7 +247,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   public void onSlotProbed(int slot, @Nullable ByteString lowerBound) {
     unprobedSlots.clear(slot);
     if (lowerBound != null) {
-      markUnscanned(UNKNOWN_TARGET, slot, 0);
+      markUnscanned(Target.UNKNOWN, slot, 0);
     }
   }
 
@@ -357,13 +346,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   private Target getTarget(OutboxRecord record) {
-    CommandKind commandKind =
-        switch (record.getCommand().getCommandCase()) {
-          case OPEN -> CommandKind.OPEN;
-          case CLOSE_AFTER_MESSAGE_KEY -> CommandKind.CLOSE;
-          default -> CommandKind.OTHER;
-        };
-    return new Target(host.getRoutedPartitionId(record.getTargetSlot()), commandKind);
+    return new Target(host.getRoutedPartitionId(record.getTargetSlot()), Target.getCommandKind(record));
   }
 
   private TrackedEntry addTrackedEntry(ByteString key, OutboxRecord record) {
@@ -523,10 +506,8 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     List<UnscannedSlot> batch = queue.values().stream().limit(maxSlotCount).toList();
     int pageSize = Math.max(PAGE_SIZE, MIN_ENTRIES_PER_SCAN / batch.size());
     isScanning = true;
-    host.scanRanges(
-        batch.stream().map(unscanned -> unscanned.range).toList(),
-        pageSize,
-        MAX_BATCH_BYTES,
+    List<KeyRange> ranges = batch.stream().map(unscanned -> unscanned.range).toList();
+    Consumer<List<List<KeyValue>>> callback =
         pages -> {
           isScanning = false;
           long byteCount = 0;
@@ -549,7 +530,12 @@ public final class Outbox implements SlotProbe.ProbedIndex {
           removeEmptyScanQueues();
           resendDueEntries();
           scanSlots();
-        });
+        };
+    if (target.equals(Target.UNKNOWN)) {
+      host.scanInheritedRanges(ranges, pageSize, MAX_BATCH_BYTES, callback);
+    } else {
+      host.scanRanges(ranges, pageSize, MAX_BATCH_BYTES, callback);
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import io.tierflow.partition.commit.EffectBatch;
 import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.History;
+import io.tierflow.partition.host.ScanQueue;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotCommand;
@@ -107,20 +108,39 @@ public final class PartitionEngineHost implements EngineHost {
       int maxCount,
       int maxTotalBytes,
       Consumer<List<List<KeyValue>>> callback) {
-    KeyValueReader store = state.reader;
-    List<KeyRange> scannedRanges = List.copyOf(ranges);
-    submitIndexScan(() -> store.scanUpToBytes(scannedRanges, maxCount, maxTotalBytes), callback);
+    Supplier<List<List<KeyValue>>> scan = createScan(ranges, maxCount, maxTotalBytes);
+    state.pipeline.runAfterApply(() -> submitScan(state.environment.indexScans, scan, callback));
+  }
+
+  @Override
+  public void scanInheritedRanges(
+      List<KeyRange> ranges,
+      int maxCount,
+      int maxTotalBytes,
+      Consumer<List<List<KeyValue>>> callback) {
+    submitScan(
+        state.environment.recoveryScans, createScan(ranges, maxCount, maxTotalBytes), callback);
   }
 
   @Override
   public void findIndexBounds(List<Integer> slots, Consumer<List<List<ByteString>>> callback) {
     IndexBounds bounds = state.environment.indexTracker.getBounds(state.getPartitionId());
-    submitIndexScan(() -> slots.stream().map(bounds::findLowerBounds).toList(), callback);
+    state.pipeline.runAfterApply(() ->
+        submitScan(
+            state.environment.recoveryScans,
+            () -> slots.stream().map(bounds::findLowerBounds).toList(),
+            callback));
   }
 
-  private <T> void submitIndexScan(Supplier<T> scan, Consumer<T> callback) {
-    state.pipeline.runAfterApply(
-        () -> state.environment.indexScans.submitScan(() -> !state.ended, scan, callback));
+  private Supplier<List<List<KeyValue>>> createScan(
+      List<KeyRange> ranges, int maxCount, int maxTotalBytes) {
+    KeyValueReader store = state.reader;
+    List<KeyRange> scannedRanges = List.copyOf(ranges);
+    return () -> store.scanUpToBytes(scannedRanges, maxCount, maxTotalBytes);
+  }
+
+  private <T> void submitScan(ScanQueue queue, Supplier<T> scan, Consumer<T> callback) {
+    queue.submitScan(() -> !state.ended, scan, callback);
   }
 
   @Override

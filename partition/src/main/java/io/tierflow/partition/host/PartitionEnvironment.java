@@ -42,6 +42,9 @@ public final class PartitionEnvironment {
   /** Scans of indexes must not take all cores from the waiting requests. */
   public final ScanQueue indexScans;
 
+  /** The first scans of acquired slots. Calls of the previous leader or owner wait for them. */
+  public final ScanQueue recoveryScans;
+
   public final ScanQueue searchScans;
 
   /** One trigger for all partitions, so that they share each fsync and each write to a peer. */
@@ -75,6 +78,7 @@ public final class PartitionEnvironment {
     this.indexTracker = new IndexTracker(context);
     this.computations = new ComputationQueue(context);
     this.indexScans = new ScanQueue(context, 2);
+    this.recoveryScans = new ScanQueue(context, 2);
     this.searchScans = new ScanQueue(context, 1);
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger = new BatchTrigger(context.loop(), 0, proposeBatches);
