@@ -45,6 +45,7 @@ final class CallQueue {
 
   private int lastLimitedSlot;
   private int credit = CreditGrants.MIN_CREDIT;
+  private long inheritedCreditEndNanos = Long.MIN_VALUE;
 
   /** {@code onCallAdded} must request a flush. */
   CallQueue(CoreContext context, Runnable onCallAdded) {
@@ -66,8 +67,16 @@ final class CallQueue {
     return window.callCount > 0;
   }
 
-  void setCredit(int newCredit) {
-    credit = newCredit;
+  void setCredit(int newCredit, long nowNanos) {
+    credit = nowNanos < inheritedCreditEndNanos ? Math.max(credit, newCredit) : newCredit;
+  }
+
+  /**
+   * A grant counts the leader's recent responses, of which a new leader has none. Until it has
+   * served for that period, its grants only raise the credit.
+   */
+  void inheritCredit(long nowNanos) {
+    inheritedCreditEndNanos = nowNanos + 2 * CreditGrants.TARGET_DELAY_NANOS;
   }
 
   /** Returns the number of calls that wait for credit or for their slot. */

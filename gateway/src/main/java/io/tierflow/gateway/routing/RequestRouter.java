@@ -310,7 +310,7 @@ public final class RequestRouter {
       }
     }
     if (batch.getCredit() > 0 && channel.link.isLeader(fromNodeId)) {
-      channel.calls.setCredit(batch.getCredit());
+      channel.calls.setCredit(batch.getCredit(), nowNanos);
     }
     channel.finishBatch(callCountBefore - calls.size(), nowNanos);
     channel.updateGate(pending, nowNanos);
@@ -420,6 +420,7 @@ public final class RequestRouter {
     }
     channel.abandonAttempts();
     channel.link.setLeader(leader);
+    channel.calls.inheritCredit(context.getNanos());
     context.recordFailover();
     notifyLinkChange(channel);
     return true;

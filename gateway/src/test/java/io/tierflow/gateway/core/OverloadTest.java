@@ -91,6 +91,22 @@ class OverloadTest {
     assertThat(counts).isEqualTo(Map.of(Outcome.OK, 30 * 8_500));
   }
 
+  @Test
+  void aNewLeaderGetsTheBacklogWithinItsPredecessorsCredit() {
+    fixture.serviceNanos = 1_000_000_000 / 20_000;
+    offerLoad(4, 1_000);
+    fixture.runMillis(20);
+    core.onLeaderHint(fixture.cluster.electLeader(1));
+    offerLoad(1, 1);
+    fixture.runMillis(20);
+
+    fixture.pauseService(50);
+    offerLoad(200, 1);
+    fixture.runMillis(20);
+
+    assertThat(fixture.cluster.queuedRequestCount).isEqualTo(200);
+  }
+
   @ParameterizedTest
   @CsvSource({"1000,2", "2000,2", "2000,4", "2000,50"})
   void aTransientSlowdownRefusesNothing(int durationMillis, int slowdownFactor) {
