@@ -55,7 +55,7 @@ public final class TrainingRun {
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       startNode(nodeId, "0s");
     }
-    try (SyntheticLoad load = new SyntheticLoad(ports.getFirst(), "")) {
+    try (SyntheticLoad load = new SyntheticLoad(ports.getFirst(), "", () -> false)) {
       load.start();
       waitUntilCallCount(load, callsPerPhase);
       nodes.removeLast().stop();

@@ -331,6 +331,17 @@ public final class NodeCore implements Network.Listener {
     searchCalls.onConnectionReset(nodeId);
   }
 
+  /** Whether another node of this node's groups is silent, so that their commits need this one. */
+  public boolean hasSilentPeer() {
+    return !healthMonitor.getPeerIds().stream().allMatch(this::isHeard);
+  }
+
+  private boolean isHeard(int nodeId) {
+    Long probeNanos = lastProbeNanosByNode.get(nodeId);
+    return probeNanos != null
+        && context.loop().getMonotonicNanos() - probeNanos < HEARD_TIMEOUT_NANOS;
+  }
+
   private void sendToPartition(int partitionId, int fromNodeId, Envelope envelope) {
     replicaLoops.runOnOwner(
         partitionId, loop -> loop.getPartitions().onMessage(partitionId, fromNodeId, envelope));
@@ -443,11 +454,7 @@ public final class NodeCore implements Network.Listener {
             .addAllDivergedNodeIds(control.getDivergedNodeIds())
             .addAllUnlinkedNodeIds(relay.getUnlinkedNodeIds())
             .setTraffic(trafficSource.get());
-    lastProbeNanosByNode.forEach((nodeId, nanos) -> {
-      if (context.loop().getMonotonicNanos() - nanos < HEARD_TIMEOUT_NANOS) {
-        status.addHeardNodeIds(nodeId);
-      }
-    });
+    lastProbeNanosByNode.keySet().stream().filter(this::isHeard).forEach(status::addHeardNodeIds);
     if (!warmingUp && !gateway.isJobDeliveryStopped()) {
       status.setWorkers(gateway.getWorkerCounts());
     }

@@ -70,6 +70,11 @@ public final class HealthMonitor {
     return health;
   }
 
+  /** Returns the other nodes of this node's groups. */
+  public Set<Integer> getPeerIds() {
+    return linksByNodeId.keySet();
+  }
+
   public long getDelayNanos() {
     return delayNanos;
   }

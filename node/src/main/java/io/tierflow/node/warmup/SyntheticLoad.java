@@ -1,5 +1,6 @@
 package io.tierflow.node.warmup;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.io.Resources;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
@@ -41,6 +42,13 @@ public final class SyntheticLoad implements AutoCloseable {
   private static final int JOBS_PER_FAILURE = 32;
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * Throttled clients all call at multiples of this period. Spread evenly, their calls would form
+   * no batches, and cost nearly as much as the full load.
+   */
+  private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final String JOB_TYPE = "work";
   private static final String PADDING = "0123456789".repeat(12);
   private static final Metadata.Key<String> IDEMPOTENCY_KEY =
@@ -49,13 +57,16 @@ public final class SyntheticLoad implements AutoCloseable {
   private final NettyEventLoop loop = new NettyEventLoop("warm-up-client", _ -> {});
   private final int port;
   private final String secret;
+  private final BooleanSupplier isThrottled;
   private final List<ManagedChannel> openChannels = new ArrayList<>();
   private final ManagedChannel channel;
   private final AtomicLong callCount = new AtomicLong();
   private long instanceCount;
   private final AtomicLong jobCount = new AtomicLong();
 
-  public SyntheticLoad(int port, String secret) {
+  /** While {@code isThrottled} holds, each client pauses after each call. It must be thread-safe. */
+  public SyntheticLoad(int port, String secret, BooleanSupplier isThrottled) {
+    this.isThrottled = isThrottled;
     this.port = port;
     this.secret = secret;
     channel = openChannel();
@@ -211,7 +222,11 @@ public final class SyntheticLoad implements AutoCloseable {
           public void onClose(Status status, Metadata trailers) {
             if (status.isOk()) {
               callCount.incrementAndGet();
-              loop.execute(onSuccess);
+              if (isThrottled.getAsBoolean()) {
+                loop.schedule(THROTTLE_NANOS - Math.floorMod(System.nanoTime(), THROTTLE_NANOS), onSuccess);
+              } else {
+                loop.execute(onSuccess);
+              }
             } else {
               loop.schedule(
                   RETRY_NANOS, () -> startCall(connection, method, request, onResponse, onSuccess));

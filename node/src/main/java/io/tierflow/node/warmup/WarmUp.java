@@ -55,6 +55,10 @@ public final class WarmUp {
   private final Duration duration;
   private final CountDownLatch cancelled = new CountDownLatch(1);
   private volatile boolean isFinished;
+
+  /** Real calls pass through this node, as their gateway or as a voter that a commit needs. */
+  private volatile boolean isNeeded;
+
   private boolean hasJoined;
 
   /** The warm-up writes only below {@code directory}, and deletes it. */
@@ -89,6 +93,7 @@ public final class WarmUp {
 
   private void pollColdNode() {
     Metadata metadata = core.getMetadata();
+    isNeeded = metadata.getDeploymentsCount() > 0 && (!core.isWarmingUp() || core.hasSilentPeer());
     if (isFinished || (core.hasLedPartition() && metadata.getDeploymentsCount() > 0)) {
       cancel();
       core.setWarmingUp(false);
@@ -157,7 +162,7 @@ public final class WarmUp {
             "The warm-up is skipped: it needs {} MiB above min-free-disk", SCRATCH_BYTES >> 20);
         return 0;
       }
-      return runSyntheticLoad(directory, duration.multipliedBy(2), cancelled);
+      return runSyntheticLoad(directory, duration.multipliedBy(2), cancelled, () -> isNeeded);
     }
   }
 
@@ -165,11 +170,11 @@ public final class WarmUp {
    * Runs until the code is compiled, and returns the number of successful calls. A handover in the
    * middle exercises the failover.
    */
-  static long runSyntheticLoad(Path directory, Duration duration, CountDownLatch cancelled)
+  static long runSyntheticLoad(Path directory, Duration duration, CountDownLatch cancelled, BooleanSupplier isThrottled)
       throws IOException, InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     try (ScratchCluster cluster = new ScratchCluster()) {
-      try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret())) {
+      try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret(), isThrottled)) {
         load.start();
         waitUntil(() -> load.getCallCount() >= HANDOVER_CALL_COUNT, endNanos, cancelled);
         cluster.transferLeaderships();

@@ -1,5 +1,6 @@
 package io.tierflow.node.warmup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
@@ -23,7 +24,7 @@ class WarmUpTest {
   @Test
   void syntheticLoadRunsBeforeAndAfterTheHandover() throws Exception {
     try (ScratchCluster cluster = new ScratchCluster();
-        SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret())) {
+        SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret(), () -> false)) {
       load.start();
       waitUntilCallCount(load, 3_000);
       cluster.transferLeaderships();
@@ -33,8 +34,26 @@ class WarmUpTest {
   }
 
   @Test
+  void throttledLoadContinuesAtABoundedRate() throws Exception {
+    AtomicBoolean isThrottled = new AtomicBoolean();
+    try (ScratchCluster cluster = new ScratchCluster();
+        SyntheticLoad load =
+            new SyntheticLoad(cluster.start(directory), cluster.getSecret(), isThrottled::get)) {
+      load.start();
+      waitUntilCallCount(load, 10_000);
+      isThrottled.set(true);
+      long startNanos = System.nanoTime();
+      waitUntilCallCount(load, load.getCallCount() + 3_000);
+
+      // A busy machine only lengthens this.
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(1_500));
+    }
+  }
+
+  @Test
   void cancelledWarmUpDoesNotWaitForItsDuration() throws Exception {
-    assertThat(WarmUp.runSyntheticLoad(directory, Duration.ofHours(1), new CountDownLatch(0)))
+    assertThat(WarmUp.runSyntheticLoad(directory, Duration.ofHours(1), new CountDownLatch(0), () -> false))
         .isLessThan(3_000);
   }
 
