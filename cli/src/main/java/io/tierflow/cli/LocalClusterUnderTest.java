@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalClusterUnderTest implements ClusterUnderTest {
   private final LocalCluster cluster;
   private final Map<Integer, RepeatedPauses> pausesByNodeId = new HashMap<>();
+  private final Map<Integer, List<Integer>> originalCoresByNodeId = new HashMap<>();
   private final Set<Integer> failedNodeIds = new TreeSet<>();
   private @Nullable AdminClient client;
 
@@ -57,9 +58,28 @@ public final class LocalClusterUnderTest implements ClusterUnderTest {
   }
 
   @Override
-  public void pauseNode(int nodeId) throws IOException, InterruptedException {
-    setFailed(nodeId, true);
-    LocalNode.sendSignal("STOP", List.of(cluster.getNode(nodeId)));
+  public void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    nodeIds.forEach(nodeId -> setFailed(nodeId, true));
+    LocalNode.sendSignal("STOP", nodeIds.stream().map(cluster::getNode).toList());
+  }
+
+  @Override
+  public void halveCores(int nodeId) throws IOException, InterruptedException {
+    List<Integer> cores = CoreAffinity.readCores(getPid(nodeId));
+    if (cores.size() < 2) {
+      throw new IOException("node %d has only core %s to lose".formatted(nodeId, cores));
+    }
+
+    originalCoresByNodeId.put(nodeId, cores);
+    CoreAffinity.setCores(getPid(nodeId), cores.subList(0, cores.size() / 2));
+  }
+
+  @Override
+  public void restoreCores(int nodeId) throws IOException, InterruptedException {
+    List<Integer> cores = originalCoresByNodeId.remove(nodeId);
+    if (cores != null) {
+      CoreAffinity.setCores(getPid(nodeId), cores);
+    }
   }
 
   @Override
@@ -137,6 +157,14 @@ public final class LocalClusterUnderTest implements ClusterUnderTest {
       setFailed(node.id(), true);
       node.awaitExit();
     }
+  }
+
+  private long getPid(int nodeId) throws IOException {
+    return cluster
+        .getNode(nodeId)
+        .findProcess()
+        .orElseThrow(() -> new IOException("node " + nodeId + " is not running"))
+        .pid();
   }
 
   private Path getSavedDirectory(int nodeId) {

@@ -72,7 +72,7 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "TIME",
       converter = DurationConverter.class,
       description =
-          "How long a failed node stays away. Default: 3s; pause-all 10s; long-absence 3m.")
+          "How long a failed node stays away. Default: 3s; pause-all, slow-leader 10s; lose-zone, lose-cpu 20s; long-absence 3m.")
   @Nullable Duration downtime;
 
   @Option(

@@ -30,6 +30,7 @@ class ChaosCommandTest {
         "kill-beside-cold-node | [kill 0, start 0, kill beside a cold node 1, start 1]",
         "pause-leader --downtime 1500ms | [pause 0, resume 0]",
         "slow-leader --downtime 200ms | [slow 0, resume 0]",
+        "lose-cpu --downtime 200ms | [halve 0, halve 1, halve 2, double 0, double 1, double 2]",
         "pause-all --request-timeout 200ms --retry-interval 200ms | [pause 0, pause 1, pause 2, resume 0, resume 1, resume 2]",
         "long-absence --faults 0 | [kill 0, start 0, kill 1, start 1]",
         "rolling-restart --faults 0 | [terminate 0, start 0, terminate 1, start 1, terminate 2, start 2]",
@@ -50,6 +51,22 @@ class ChaosCommandTest {
       assertThat(result.out()).contains("median", "worst", "Checker: 0 violations");
       assertThat(cluster.getOperations()).hasToString(expectedOperations);
       assertThat(cluster.getEngine().getInstanceCount()).isZero();
+    }
+  }
+
+  @Test
+  void losesAllNodesOfAZoneUnlessAGroupDependsOnIt() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(5, Defect.NONE)) {
+      CommandResult result = runChaos(cluster, "--scenario lose-zone --downtime 200ms");
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      assertThat(cluster.getOperations())
+          .hasToString("[pause 0, pause 3, kill 0, kill 3, start 0, start 3]");
+    }
+
+    try (FakeCluster cluster = new FakeCluster(4, Defect.NONE)) {
+      assertThat(runChaos(cluster, "--scenario lose-zone").out()).contains("--zones a,b,c");
+      assertThat(cluster.getOperations()).isEmpty();
     }
   }
 

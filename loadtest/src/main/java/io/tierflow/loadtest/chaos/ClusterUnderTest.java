@@ -23,8 +23,18 @@ public interface ClusterUnderTest {
   /** Sends SIGTERM and waits until the process has exited. */
   void terminateNode(int nodeId) throws IOException, InterruptedException;
 
-  /** Sends SIGSTOP. */
-  void pauseNode(int nodeId) throws IOException, InterruptedException;
+  /** Sends SIGSTOP to all given nodes at once. */
+  void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException;
+
+  default void pauseNode(int nodeId) throws IOException, InterruptedException {
+    pauseNodes(List.of(nodeId));
+  }
+
+  /** Confines the process to half of its cores, until {@link #restoreCores}. */
+  void halveCores(int nodeId) throws IOException, InterruptedException;
+
+  /** Has no effect on a node that has all its cores. */
+  void restoreCores(int nodeId) throws IOException, InterruptedException;
 
   /** Lets the process run for only 50 of every 350 ms, until {@link #resumeNode}. */
   void slowDownNode(int nodeId);

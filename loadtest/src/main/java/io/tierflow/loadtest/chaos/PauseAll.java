@@ -11,9 +11,7 @@ final class PauseAll implements Scenario {
     List<Integer> nodeIds = fault.getInitialStatus().getNodeIds();
     fault.markStart("pause all nodes");
     try {
-      for (int nodeId : nodeIds) {
-        fault.getCluster().pauseNode(nodeId);
-      }
+      fault.getCluster().pauseNodes(nodeIds);
       Thread.sleep(fault.getSettings().downtime());
     } finally {
       fault.markRejoin();

@@ -9,7 +9,7 @@ final class PauseLeader implements Scenario {
   public void injectFault(Fault fault) throws IOException, InterruptedException {
     List<Integer> nodeIds = fault.findBusiestLeader();
     fault.markStart("pause node " + nodeIds);
-    fault.getCluster().pauseNode(nodeIds.getFirst());
+    fault.getCluster().pauseNodes(nodeIds);
     try {
       fault.awaitFailover(nodeIds);
     } finally {

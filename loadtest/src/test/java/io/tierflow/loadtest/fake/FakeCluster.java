@@ -33,6 +33,8 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
   /** A restarted node is cold in this many statuses. */
   private static final int COLD_STATUS_COUNT = 10;
 
+  private static final int ZONE_COUNT = 3;
+
   private final FakeEngine engine;
   private final List<Node> nodes = new ArrayList<>();
   private final List<String> operations = new ArrayList<>();
@@ -96,9 +98,10 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
                 term,
                 nodes.stream()
                     .map(node ->
-                        "{\"id\": %d, \"state\": \"%s\", \"health\": \"%s\"}"
+                        "{\"id\": %d, \"zone\": \"%d\", \"state\": \"%s\", \"health\": \"%s\"}"
                             .formatted(
                                 node.id,
+                                node.id % ZONE_COUNT,
                                 node.isUp() ? "UP" : "DOWN",
                                 node.remainingColdStatusCount-- > 0 ? "COLD" : "HEALTHY"))
                     .collect(Collectors.joining(",")),
@@ -129,8 +132,18 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
   }
 
   @Override
-  public void pauseNode(int nodeId) {
-    recordOperation("pause", nodeId).gateway.isSilent = true;
+  public void pauseNodes(List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> recordOperation("pause", nodeId).gateway.isSilent = true);
+  }
+
+  @Override
+  public void halveCores(int nodeId) {
+    recordOperation("halve", nodeId);
+  }
+
+  @Override
+  public void restoreCores(int nodeId) {
+    recordOperation("double", nodeId);
   }
 
   @Override

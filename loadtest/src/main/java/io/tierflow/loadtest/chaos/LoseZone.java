@@ -1,0 +1,37 @@
+package io.tierflow.loadtest.chaos;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Loses the zone of the busiest leader. Its nodes fall silent without resetting a connection, as at
+ * a power loss, and restart after the downtime.
+ */
+final class LoseZone implements Scenario {
+  @Override
+  public void injectFault(Fault fault) throws IOException, InterruptedException {
+    ClusterStatus status = fault.getInitialStatus();
+    List<Integer> nodeIds = status.findZoneNodeIds(fault.findBusiestLeader().getFirst());
+    if (!status.keepsQuorumsWithout(nodeIds)) {
+      throw new IOException(
+          "lose-zone needs groups that keep a majority without the zone of nodes %s; start the cluster with --zones a,b,c"
+              .formatted(nodeIds));
+    }
+
+    fault.markStart("lose the zone of nodes " + nodeIds);
+    try {
+      fault.getCluster().pauseNodes(nodeIds);
+      fault.awaitFailover(nodeIds);
+    } finally {
+      fault.getCluster().killNodes(nodeIds);
+      fault.restartNodes(nodeIds);
+    }
+  }
+
+  /** Outlasts the demotion of the zone's voters. */
+  @Override
+  public Duration getDefaultDowntime() {
+    return Duration.ofSeconds(20);
+  }
+}
