@@ -94,7 +94,7 @@ public final class NodeProcess {
     monitoring = new Monitoring(context.loop(), core, events);
     addDiskMeters(monitoring, directory, diskSpace);
     monitoring.addLoopMeters(threads.loopPool);
-    core.setFailoverListener(threads.loopPool::prepareForSurge);
+    core.setSurgeListener(threads.loopPool::prepareForSurge);
     core.setDamageSource(directory::listDamages);
     core.setFeatureLevelListener(
         level -> threads.backgroundPool.execute(() -> directory.raiseVersion(level)));

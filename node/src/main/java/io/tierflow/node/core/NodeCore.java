@@ -86,7 +86,7 @@ public final class NodeCore implements Network.Listener {
   private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
   private Supplier<List<String>> damageSource = List::of;
   private IntConsumer featureLevelListener = _ -> {};
-  private Runnable failoverListener = () -> {};
+  private Runnable surgeListener = () -> {};
 
   /** The first of {@code contexts} is the main loop. {@code observer} runs on any of them. */
   public NodeCore(
@@ -229,6 +229,10 @@ public final class NodeCore implements Network.Listener {
 
   /** During the warm-up, the node serves calls but reports that it is not ready. */
   public void setWarmingUp(boolean isWarmingUp) {
+    if (warmingUp && !isWarmingUp) {
+      surgeListener.run();
+    }
+
     warmingUp = isWarmingUp;
     gateway.setWarmingUp(warmingUp);
   }
@@ -243,8 +247,8 @@ public final class NodeCore implements Network.Listener {
   }
 
   /** {@code listener} runs when this node is about to get leaderships or another node's clients. */
-  public void setFailoverListener(Runnable listener) {
-    failoverListener = listener;
+  public void setSurgeListener(Runnable listener) {
+    surgeListener = listener;
   }
 
   public void setDamageSource(Supplier<List<String>> source) {
@@ -320,7 +324,7 @@ public final class NodeCore implements Network.Listener {
   @Override
   public void onConnectionReset(int nodeId) {
     if (lastProbeNanosByNode.remove(nodeId) != null) {
-      failoverListener.run();
+      surgeListener.run();
     }
     replicaLoops.runOnAll(loop -> {
       loop.getReplicas().onConnectionReset(nodeId);
@@ -467,7 +471,7 @@ public final class NodeCore implements Network.Listener {
     @Override
     public void onLeadershipStarted(LeaderHint leader) {
       hasLedPartition |= leader.getGroupId() != Groups.CONTROL_GROUP_ID;
-      failoverListener.run();
+      surgeListener.run();
       announceLeadership(leader);
     }
 
