@@ -122,6 +122,17 @@ public final class ScratchCluster implements AutoCloseable {
     loop.execute(() -> cores.getFirst().getReplicaLoops().handOverLeadership(() -> {}));
   }
 
+  /**
+   * Tells each node that the other's connection was reset. The gateway then probes for the leaders
+   * and repeats its calls, the followers campaign, and the leaders take back their jobs.
+   */
+  void resetConnections() {
+    loop.execute(() -> {
+      cores.get(0).onConnectionReset(1);
+      cores.get(1).onConnectionReset(0);
+    });
+  }
+
   /** Throws if a task of the cluster has thrown. */
   @Override
   public void close() {

@@ -42,6 +42,7 @@ public final class WarmUp {
   private static final long COLD_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final int MAX_PRECOMPILED_RESOURCES = 64;
   private static final long SCRATCH_BYTES = 256 << 20;
+  private static final long RESET_CALL_COUNT = 2_000;
   private static final long HANDOVER_CALL_COUNT = 12_000;
 
   /** Several times the 5,000 invocations at which the JVM selects a method for C2. */
@@ -167,8 +168,9 @@ public final class WarmUp {
   }
 
   /**
-   * Runs until the code is compiled, and returns the number of successful calls. A handover in the
-   * middle exercises the failover.
+   * Runs until the code is compiled, and returns the number of successful calls. A reset and a
+   * handover load the classes of a failover before C2 compiles their callers, which it would
+   * otherwise discard at the first real one.
    */
   static long runSyntheticLoad(Path directory, Duration duration, CountDownLatch cancelled, BooleanSupplier isThrottled)
       throws IOException, InterruptedException {
@@ -176,6 +178,8 @@ public final class WarmUp {
     try (ScratchCluster cluster = new ScratchCluster()) {
       try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret(), isThrottled)) {
         load.start();
+        waitUntil(() -> load.getCallCount() >= RESET_CALL_COUNT, endNanos, cancelled);
+        cluster.resetConnections();
         waitUntil(() -> load.getCallCount() >= HANDOVER_CALL_COUNT, endNanos, cancelled);
         cluster.transferLeaderships();
         CompilerActivity compilers =

@@ -26,6 +26,8 @@ class WarmUpTest {
     try (ScratchCluster cluster = new ScratchCluster();
         SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret(), () -> false)) {
       load.start();
+      waitUntilCallCount(load, 1_000);
+      cluster.resetConnections();
       waitUntilCallCount(load, 3_000);
       cluster.transferLeaderships();
       waitUntilCallCount(load, 6_000);
