@@ -1,5 +1,6 @@
 package io.tierflow.loadtest.client;
 
+import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -39,9 +40,14 @@ final class Link {
 
   Link(int gateway, InetSocketAddress address, Credentials credentials, EventLoop loop) {
     this.gateway = gateway;
+    NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address);
+    // Otherwise each channel searches the class path for OpenCensus, under a lock of the class
+    // loader. That would serialize the reconnects of workers that stand for separate processes.
+    InternalNettyChannelBuilder.setStatsEnabled(builder, false);
+    InternalNettyChannelBuilder.setTracingEnabled(builder, false);
     channel =
         credentials
-            .configureChannel(NettyChannelBuilder.forAddress(address))
+            .configureChannel(builder)
             .eventLoopGroup(loop)
             .channelType(EpollSocketChannel.class)
             .directExecutor()
