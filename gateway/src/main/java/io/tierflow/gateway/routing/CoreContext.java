@@ -13,6 +13,8 @@ import java.util.List;
 
 /** What the parts of one gateway core share. Confined to its loop. */
 public final class CoreContext {
+  private static final long FAILOVER_NANOS = SECONDS.toNanos(3);
+
   final LoopContext node;
   public final GatewaySettings settings;
   public final long incarnation;
@@ -44,7 +46,7 @@ public final class CoreContext {
 
   /** A leader has changed or a node has failed, which may also move clients to this gateway. */
   void recordFailover() {
-    failoverEndNanos = getNanos() + SECONDS.toNanos(OverloadDetector.MAX_STALL_SECONDS);
+    failoverEndNanos = getNanos() + FAILOVER_NANOS;
   }
 
   boolean hasRecentFailover(long nowNanos) {

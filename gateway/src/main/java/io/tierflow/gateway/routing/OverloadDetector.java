@@ -1,54 +1,44 @@
 package io.tierflow.gateway.routing;
 
-import java.util.Arrays;
-
 /**
- * Tells an overload of one partition from a stall or a burst, whose backlog shrinks by itself.
- * Demand is an overload only as far as it exceeds what the partition has recently served. See
- * journal/credit.md.
+ * One partition is overloaded when the queueing delay of its calls keeps growing, whether its
+ * demand has risen or its capacity has fallen. A burst or a stall raises the delay in one step,
+ * after which it shrinks, so each window counts only up to a limit. See journal/queueing-delay.md.
  */
 final class OverloadDetector {
-  /** A partition's rate is remembered for this long, so a shorter stall is never an overload. */
-  static final int MAX_STALL_SECONDS = 3;
-
   private static final double NANOS_PER_SECOND = 1e9;
+
+  /** A window ends at the first answer after this time, so a stall is one window. */
   private static final double WINDOW_SECONDS = 0.1;
 
-  /** The excess that is an overload, as the time that the partition needs for it. */
-  private static final double MAX_EXCESS_SECONDS = 0.2;
+  private static final double MAX_GROWTH_SECONDS = 0.2;
 
-  /** A burst arrives within fewer windows. */
-  private static final int MIN_GROWTH_WINDOW_COUNT = 4;
+  /** An overload has at least this many windows of growth. A burst arrives within fewer. */
+  private static final int MIN_WINDOW_COUNT = 4;
+
+  /** A failover brings a node's clients at once, and its new leaders start with cold caches. */
+  private static final int FAILOVER_WINDOW_COUNT = 20;
 
   /**
-   * An overload ends after this long without a refusal, and the time for this many calls. If it
-   * lasted longer, each burst would be refused and prolong it until the next.
+   * An overload ends after this long without a refusal, and the time for {@link #QUIET_CALL_COUNT}
+   * calls. If it lasted longer, each burst would be refused and prolong it until the next.
    */
   private static final double MIN_QUIET_SECONDS = 0.5;
 
+  private static final double MAX_QUIET_SECONDS = 3;
   private static final int QUIET_CALL_COUNT = 100;
 
-  /** The calls per second that were answered in each of the last seconds. */
-  private final double[] recentRates = new double[MAX_STALL_SECONDS + 1];
-
-  private int nextRateIndex;
-  private double partialSeconds;
-  private int partialAnswerCount;
   private long windowStartNanos;
   private int arrivalCount;
   private int answerCount;
-  private double excessCallCount;
   private int backlogWindowCount;
-  private int growthWindowCount;
 
-  /** The answers per second, smoothed over about two windows, because they arrive in batches. */
-  private double currentRate;
+  /** The answers per second, smoothed over about two windows. With a backlog, the capacity. */
+  private double rate;
 
-  /** The highest recent rate. It is the capacity only while there is a backlog. */
-  private double peakRate;
+  /** The counted growth of the queueing delay, which never exceeds that delay. */
+  private double growthSeconds;
 
-  private int previousBacklogCount;
-  private int backlogSeconds;
   private long overloadEndNanos;
 
   OverloadDetector(long nowNanos) {
@@ -63,7 +53,7 @@ final class OverloadDetector {
 
   /** Starts an overload, or prolongs it because a call has been refused. */
   void extendOverload(long nowNanos) {
-    double seconds = Math.clamp(QUIET_CALL_COUNT / peakRate, MIN_QUIET_SECONDS, MAX_STALL_SECONDS);
+    double seconds = Math.clamp(QUIET_CALL_COUNT / rate, MIN_QUIET_SECONDS, MAX_QUIET_SECONDS);
     overloadEndNanos = nowNanos + (long) (seconds * NANOS_PER_SECOND);
   }
 
@@ -72,20 +62,16 @@ final class OverloadDetector {
     return nowNanos < overloadEndNanos;
   }
 
-  /** Returns the least time in which the partition can answer {@code callCount} calls, or 0. */
+  /** Returns the time in which the partition would answer {@code callCount} calls, or 0. */
   long estimateWaitNanos(int callCount) {
     // The first windows of a backlog understate the capacity, because the credit is still growing.
-    return backlogWindowCount < MIN_GROWTH_WINDOW_COUNT
-        ? 0
-        : (long) (callCount / peakRate * NANOS_PER_SECOND);
+    return backlogWindowCount < MIN_WINDOW_COUNT ? 0 : (long) (callCount / rate * NANOS_PER_SECOND);
   }
 
   /**
-   * Counts the final responses of one batch.
+   * Counts the final responses of one batch, of which there is at least one.
    *
    * @param backlogCount the calls beyond the credit
-   * @param hasRecentFailover another gateway's clients may have moved here, so this gateway's share
-   *     of the capacity may be up to twice what it was
    */
   void recordAnswers(int count, int backlogCount, boolean hasRecentFailover, long nowNanos) {
     answerCount += count;
@@ -93,41 +79,23 @@ final class OverloadDetector {
     if (seconds < WINDOW_SECONDS) {
       return;
     }
-    currentRate = (currentRate + answerCount / seconds) / 2;
-    peakRate = Arrays.stream(recentRates).reduce(currentRate, Math::max);
-    double capacity = hasRecentFailover ? 2 * peakRate : peakRate;
+
+    rate = (rate + answerCount / seconds) / 2;
     backlogWindowCount = backlogCount > 0 ? backlogWindowCount + 1 : 0;
-    backlogSeconds = backlogCount > 0 ? backlogSeconds : 0;
-    double windowExcess = arrivalCount - capacity * seconds;
-    excessCallCount = Math.clamp(excessCallCount + windowExcess, 0, backlogCount);
-    growthWindowCount = arrivalCount > answerCount ? growthWindowCount + 1 : 0;
-    if (excessCallCount > capacity * MAX_EXCESS_SECONDS
-        && growthWindowCount >= MIN_GROWTH_WINDOW_COUNT) {
+    double stepSeconds =
+        Math.clamp(
+            (arrivalCount - answerCount) / rate,
+            -MAX_GROWTH_SECONDS / MIN_WINDOW_COUNT,
+            MAX_GROWTH_SECONDS / (hasRecentFailover ? FAILOVER_WINDOW_COUNT : MIN_WINDOW_COUNT));
+    growthSeconds =
+        Math.clamp(
+            growthSeconds + stepSeconds, 0, Math.min(backlogCount / rate, MAX_GROWTH_SECONDS));
+    if (growthSeconds >= MAX_GROWTH_SECONDS) {
       extendOverload(nowNanos);
     }
-    partialSeconds += seconds;
-    partialAnswerCount += answerCount;
-    if (partialSeconds >= 1) {
-      finishSecond(backlogCount, nowNanos);
-    }
+
     windowStartNanos = nowNanos;
     arrivalCount = 0;
     answerCount = 0;
-  }
-
-  /**
-   * The highest recent rate overstates the capacity, so a small excess shows only as a backlog that
-   * still grows when a stall would have ended.
-   */
-  private void finishSecond(int backlogCount, long nowNanos) {
-    recentRates[nextRateIndex] = partialAnswerCount / partialSeconds;
-    nextRateIndex = (nextRateIndex + 1) % recentRates.length;
-    partialSeconds = 0;
-    partialAnswerCount = 0;
-    backlogSeconds = backlogCount > peakRate * MAX_EXCESS_SECONDS ? backlogSeconds + 1 : 0;
-    if (backlogSeconds > MAX_STALL_SECONDS && backlogCount > previousBacklogCount) {
-      extendOverload(nowNanos);
-    }
-    previousBacklogCount = backlogCount;
   }
 }
