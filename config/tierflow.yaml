@@ -74,6 +74,9 @@
 # The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long. (TIME)
 #warm-up: 20s
 
+# How long calls are queued while a partition's capacity is below its usual demand, before the excess is refused. Less than 400ms acts as 400ms. (TIME)
+#max-slowdown: 3s
+
 # How long a stopping node waits for the jobs that it has delivered to end. (TIME)
 #shutdown-grace: 20s
 

@@ -52,7 +52,8 @@ record NodeSettings(
             createRaftSettings(config),
             createControlSettings(config),
             PartitionSettings.createDefault(),
-            GatewaySettings.createDefault(),
+            GatewaySettings.createDefault()
+                .withMaxSlowdownMillis(config.getDuration(Setting.MAX_SLOWDOWN, 0).toMillis()),
             HealthSettings.create(
                 createRaftSettings(config), config.getDuration(Setting.DEGRADED_DELAY, 1)),
             new EngineSettings(

@@ -2,21 +2,19 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.protocol.Slots;
-import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SlotCommand;
+import io.tierflow.protocol.schema.SlotCommandBatch;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
-
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import io.tierflow.protocol.schema.SlotCommand;
-import io.tierflow.protocol.schema.SlotCommandBatch;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

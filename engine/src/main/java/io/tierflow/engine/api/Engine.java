@@ -72,7 +72,10 @@ public interface Engine {
   /** Called about every 20 ms of monotonic time. */
   void onTick();
 
-  /** A slot owner or any leader may have changed, so unacknowledged slot commands should be resent now. */
+  /**
+   * A slot owner or any leader may have changed, so unacknowledged slot commands should be resent
+   * now.
+   */
   void onRoutingChanged();
 
   /** {@code partitionId} has a new leader, which lacks the commands that its predecessor queued. */

@@ -346,7 +346,8 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   private Target getTarget(OutboxRecord record) {
-    return new Target(host.getRoutedPartitionId(record.getTargetSlot()), Target.getCommandKind(record));
+    return new Target(
+        host.getRoutedPartitionId(record.getTargetSlot()), Target.getCommandKind(record));
   }
 
   private TrackedEntry addTrackedEntry(ByteString key, OutboxRecord record) {

@@ -10,6 +10,8 @@ package io.tierflow.gateway.call;
  * @param maxJobsPerStream the most unfinished jobs that one stream holds
  * @param maxWorkers the most open job streams and polls
  * @param maxRememberedLeases the most delivered leases, and returned leases, that are remembered
+ * @param maxSlowdownMillis how long a partition may serve less than its unchanged demand before the
+ *     excess is refused
  */
 public record GatewaySettings(
     long resendTimeoutMillis,
@@ -17,9 +19,21 @@ public record GatewaySettings(
     long maxPendingBytes,
     int maxJobsPerStream,
     int maxWorkers,
-    int maxRememberedLeases) {
+    int maxRememberedLeases,
+    long maxSlowdownMillis) {
 
   public static GatewaySettings createDefault() {
-    return new GatewaySettings(1_000, 80_000, 128 << 20, 64, 50_000, 200_000);
+    return new GatewaySettings(1_000, 80_000, 128 << 20, 64, 50_000, 200_000, 3_000);
+  }
+
+  public GatewaySettings withMaxSlowdownMillis(long millis) {
+    return new GatewaySettings(
+        resendTimeoutMillis,
+        maxPendingCalls,
+        maxPendingBytes,
+        maxJobsPerStream,
+        maxWorkers,
+        maxRememberedLeases,
+        millis);
   }
 }

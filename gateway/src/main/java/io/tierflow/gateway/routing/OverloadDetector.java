@@ -1,9 +1,9 @@
 package io.tierflow.gateway.routing;
 
 /**
- * One partition is overloaded when the queueing delay of its calls keeps growing, whether its
- * demand has risen or its capacity has fallen. A burst or a stall raises the delay in one step,
- * after which it shrinks, so each window counts only up to a limit. See journal/queueing-delay.md.
+ * One partition is overloaded when the queueing delay of its calls keeps growing. A burst or a
+ * stall raises the delay in one step, after which it shrinks, so each window counts only up to a
+ * limit. That limit is lower for a slowdown than for new demand. See journal/queueing-delay.md.
  */
 final class OverloadDetector {
   private static final double NANOS_PER_SECOND = 1e9;
@@ -16,8 +16,10 @@ final class OverloadDetector {
   /** An overload has at least this many windows of growth. A burst arrives within fewer. */
   private static final int MIN_WINDOW_COUNT = 4;
 
-  /** A failover brings a node's clients at once, and its new leaders start with cold caches. */
-  private static final int FAILOVER_WINDOW_COUNT = 20;
+  private static final double MAX_STEP_SECONDS = MAX_GROWTH_SECONDS / MIN_WINDOW_COUNT;
+
+  /** Much longer than a slowdown, during which unchanged demand must not come to look new. */
+  private static final double PEAK_DECAY_SECONDS = 30;
 
   /**
    * An overload ends after this long without a refusal, and the time for {@link #QUIET_CALL_COUNT}
@@ -28,6 +30,9 @@ final class OverloadDetector {
   private static final double MAX_QUIET_SECONDS = 3;
   private static final int QUIET_CALL_COUNT = 100;
 
+  /** What a window of a slowdown counts at most. */
+  private final double slowdownStepSeconds;
+
   private long windowStartNanos;
   private int arrivalCount;
   private int answerCount;
@@ -36,12 +41,17 @@ final class OverloadDetector {
   /** The answers per second, smoothed over about two windows. With a backlog, the capacity. */
   private double rate;
 
+  /** The highest recent rate. */
+  private double peakRate;
+
   /** The counted growth of the queueing delay, which never exceeds that delay. */
   private double growthSeconds;
 
   private long overloadEndNanos;
 
-  OverloadDetector(long nowNanos) {
+  OverloadDetector(long maxSlowdownMillis, long nowNanos) {
+    double windowCount = (double) maxSlowdownMillis / 1_000 / WINDOW_SECONDS;
+    slowdownStepSeconds = MAX_GROWTH_SECONDS / Math.max(MIN_WINDOW_COUNT, windowCount);
     windowStartNanos = nowNanos;
     overloadEndNanos = nowNanos;
   }
@@ -62,16 +72,20 @@ final class OverloadDetector {
     return nowNanos < overloadEndNanos;
   }
 
-  /** Returns the time in which the partition would answer {@code callCount} calls, or 0. */
+  /** Returns the least time in which the partition can answer {@code callCount} calls, or 0. */
   long estimateWaitNanos(int callCount) {
     // The first windows of a backlog understate the capacity, because the credit is still growing.
-    return backlogWindowCount < MIN_WINDOW_COUNT ? 0 : (long) (callCount / rate * NANOS_PER_SECOND);
+    return backlogWindowCount < MIN_WINDOW_COUNT
+        ? 0
+        : (long) (callCount / peakRate * NANOS_PER_SECOND);
   }
 
   /**
    * Counts the final responses of one batch, of which there is at least one.
    *
    * @param backlogCount the calls beyond the credit
+   * @param hasRecentFailover another gateway's clients may have moved here, so demand of up to
+   *     twice this gateway's rate is not new to the partition
    */
   void recordAnswers(int count, int backlogCount, boolean hasRecentFailover, long nowNanos) {
     answerCount += count;
@@ -82,11 +96,13 @@ final class OverloadDetector {
 
     rate = (rate + answerCount / seconds) / 2;
     backlogWindowCount = backlogCount > 0 ? backlogWindowCount + 1 : 0;
+    peakRate = Math.max(rate, peakRate * Math.exp(-seconds / PEAK_DECAY_SECONDS));
+    double newDemandSeconds = arrivalCount / peakRate - (hasRecentFailover ? 2 : 1) * seconds;
     double stepSeconds =
         Math.clamp(
             (arrivalCount - answerCount) / rate,
-            -MAX_GROWTH_SECONDS / MIN_WINDOW_COUNT,
-            MAX_GROWTH_SECONDS / (hasRecentFailover ? FAILOVER_WINDOW_COUNT : MIN_WINDOW_COUNT));
+            -Math.clamp(-newDemandSeconds, slowdownStepSeconds, MAX_STEP_SECONDS),
+            Math.clamp(newDemandSeconds, slowdownStepSeconds, MAX_STEP_SECONDS));
     growthSeconds =
         Math.clamp(
             growthSeconds + stepSeconds, 0, Math.min(backlogCount / rate, MAX_GROWTH_SECONDS));

@@ -45,7 +45,7 @@ public final class PartitionChannel {
     link = new LeaderLink(context, partitionId, this::hasWork);
     calls = new CallQueue(context, this::requestFlush);
     gate = context.gates.new Gate();
-    overload = new OverloadDetector(context.getNanos());
+    overload = new OverloadDetector(context.settings.maxSlowdownMillis(), context.getNanos());
     activateChannel();
   }
 

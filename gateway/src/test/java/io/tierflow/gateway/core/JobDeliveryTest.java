@@ -231,7 +231,9 @@ class JobDeliveryTest {
   void aRemovedLeaseIsNotReturned() {
     fixture = new CoreFixture(1, 1);
     jobs = fixture.cluster.jobs;
-    core = fixture.addGatewayWithoutMetadata(new GatewaySettings(1_000, 1_000, 1 << 20, 64, 10, 4));
+    core =
+        fixture.addGatewayWithoutMetadata(
+            new GatewaySettings(1_000, 1_000, 1 << 20, 64, 10, 4, 3_000));
     core.onMetadata(fixture.cluster.getMetadata());
     pollForever(core, 32, job -> {});
     createJobs(1, 20);

@@ -3,6 +3,7 @@ package io.tierflow.gateway.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
   private final CoreFixture fixture = new CoreFixture(1, 2);
-  private final GatewayCore core = fixture.addGateway();
+  private GatewayCore core = fixture.addGateway();
   private final Map<Outcome, Integer> counts = new TreeMap<>();
   private long maxLatencyMillis;
   private long maxRefusalMillis;
@@ -184,6 +185,41 @@ class OverloadTest {
 
     assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
     assertThat(maxRefusalMillis).as("longest wait for a refusal").isLessThan(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void withoutAToleratedSlowdownALossOfCapacityIsRefusedOnArrival(int slowdownFactor) {
+    core =
+        fixture.addGatewayWithoutMetadata(GatewaySettings.createDefault().withMaxSlowdownMillis(0));
+    core.onMetadata(fixture.cluster.getMetadata());
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    fixture.slowDown(60_000, slowdownFactor);
+
+    offerLoad(4, 1_000);
+    assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
+
+    counts.clear();
+    offerLoad(4, 10_000);
+    assertThat(maxRefusalMillis).isLessThan(5);
+    assertThat(counts.get(Outcome.OK)).isGreaterThan(10 * 5_000 / slowdownFactor * 95 / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_000})
+  void aStallOfThreeSecondsRefusesNothing(int maxSlowdownMillis) {
+    core =
+        fixture.addGatewayWithoutMetadata(
+            GatewaySettings.createDefault().withMaxSlowdownMillis(maxSlowdownMillis));
+    core.onMetadata(fixture.cluster.getMetadata());
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+
+    fixture.pauseService(3_000);
+    offerLoad(4, 17_000);
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
   }
 
   /**

@@ -1,12 +1,12 @@
 package io.tierflow.loadtest.client;
 
-import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;

@@ -66,6 +66,14 @@ public enum Setting {
       "TIME",
       "20s",
       "The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long."),
+  // Gain at 0s: a loss of capacity is refused on arrival after 0.4 s, and no call waits for
+  // seconds.
+  // Not the default, because the API promises to queue a slowdown of up to 3 s. Lower it if all
+  // clients retry refusals and prefer them to a wait. See journal/queueing-delay.md.
+  MAX_SLOWDOWN(
+      "TIME",
+      "3s",
+      "How long calls are queued while a partition's capacity is below its usual demand, before the excess is refused. Less than 400ms acts as 400ms."),
   SHUTDOWN_GRACE(
       "TIME", "20s", "How long a stopping node waits for the jobs that it has delivered to end."),
   // Gain: the jobs that a killed or paused node held run again after this time, not after their

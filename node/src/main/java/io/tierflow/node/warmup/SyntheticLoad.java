@@ -1,6 +1,5 @@
 package io.tierflow.node.warmup;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.io.Resources;
 import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Closed-loop clients and workers for warm-up.bpmn. All of them run on one thread. */
@@ -64,7 +64,9 @@ public final class SyntheticLoad implements AutoCloseable {
   private long instanceCount;
   private final AtomicLong jobCount = new AtomicLong();
 
-  /** While {@code isThrottled} holds, each client pauses after each call. It must be thread-safe. */
+  /**
+   * While {@code isThrottled} holds, each client pauses after each call. It must be thread-safe.
+   */
   public SyntheticLoad(int port, String secret, BooleanSupplier isThrottled) {
     this.isThrottled = isThrottled;
     this.port = port;
@@ -223,7 +225,8 @@ public final class SyntheticLoad implements AutoCloseable {
             if (status.isOk()) {
               callCount.incrementAndGet();
               if (isThrottled.getAsBoolean()) {
-                loop.schedule(THROTTLE_NANOS - Math.floorMod(System.nanoTime(), THROTTLE_NANOS), onSuccess);
+                loop.schedule(
+                    THROTTLE_NANOS - Math.floorMod(System.nanoTime(), THROTTLE_NANOS), onSuccess);
               } else {
                 loop.execute(onSuccess);
               }

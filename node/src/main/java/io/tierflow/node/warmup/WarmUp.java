@@ -172,11 +172,13 @@ public final class WarmUp {
    * handover load the classes of a failover before C2 compiles their callers, which it would
    * otherwise discard at the first real one.
    */
-  static long runSyntheticLoad(Path directory, Duration duration, CountDownLatch cancelled, BooleanSupplier isThrottled)
+  static long runSyntheticLoad(
+      Path directory, Duration duration, CountDownLatch cancelled, BooleanSupplier isThrottled)
       throws IOException, InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     try (ScratchCluster cluster = new ScratchCluster()) {
-      try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret(), isThrottled)) {
+      try (SyntheticLoad load =
+          new SyntheticLoad(cluster.start(directory), cluster.getSecret(), isThrottled)) {
         load.start();
         waitUntil(() -> load.getCallCount() >= RESET_CALL_COUNT, endNanos, cancelled);
         cluster.resetConnections();

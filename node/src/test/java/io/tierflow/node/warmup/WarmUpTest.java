@@ -1,6 +1,5 @@
 package io.tierflow.node.warmup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
@@ -12,6 +11,7 @@ import io.grpc.netty.NettyChannelBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +24,8 @@ class WarmUpTest {
   @Test
   void syntheticLoadRunsBeforeAndAfterTheHandover() throws Exception {
     try (ScratchCluster cluster = new ScratchCluster();
-        SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret(), () -> false)) {
+        SyntheticLoad load =
+            new SyntheticLoad(cluster.start(directory), cluster.getSecret(), () -> false)) {
       load.start();
       waitUntilCallCount(load, 1_000);
       cluster.resetConnections();
@@ -55,7 +56,9 @@ class WarmUpTest {
 
   @Test
   void cancelledWarmUpDoesNotWaitForItsDuration() throws Exception {
-    assertThat(WarmUp.runSyntheticLoad(directory, Duration.ofHours(1), new CountDownLatch(0), () -> false))
+    assertThat(
+            WarmUp.runSyntheticLoad(
+                directory, Duration.ofHours(1), new CountDownLatch(0), () -> false))
         .isLessThan(3_000);
   }
 

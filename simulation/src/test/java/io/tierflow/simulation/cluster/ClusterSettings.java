@@ -81,7 +81,8 @@ public record ClusterSettings(
             defaults.maxPendingBytes(),
             pickValue(random, 2, 64),
             defaults.maxWorkers(),
-            pickValue(random, 8, 200_000, 200_000));
+            pickValue(random, 8, 200_000, 200_000),
+            defaults.maxSlowdownMillis());
     int segmentBytes = pickValue(random, 4 << 10, 16 << 10, 64 << 10);
     long retentionBytes = (long) segmentBytes * random.nextInt(1, 6);
     LogSettings log =

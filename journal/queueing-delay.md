@@ -1,0 +1,41 @@
+# Refusing by queueing delay
+
+## Problem
+
+When capacity fell, the gateway queued for over 4 s, and then refused calls that had already waited for 2 to 4 s. `chaos --scenario lose-cpu --scale 1.3` on three nodes of 4 cores
+showed it on real processes: goodput held at 23,000 of 39,000 messages/s, but calls waited for up to 5.3 s, and refusals for up to 3.9 s.
+
+`OverloadDetector` had three rules for one question: an excess over the peak rate in four growing windows, a backlog that grew in four successive seconds, and a doubled threshold after a failover.
+The second, which alone covered a loss of capacity, sampled once a second and so needed 4.3 s where 3 s were promised.
+
+## The rule
+
+Each window of 0.1 s adds the growth of the queueing delay, (arrivals - answers) / rate, to a sum that cannot exceed the delay itself. A sum of 0.2 s is an overload.
+One window counts only up to a limit, in either direction, so a burst or a stall, which are a few large steps, never reach it, and noise cancels out.
+
+## Options
+
+`OverloadTest`'s cluster in virtual time: 4,000 calls a second, and a capacity of 5,000 that is divided by the factor for good. Times in ms. Goodput was the capacity in every row.
+
+| Detector | Factor | First refusal | Longest wait for a refusal | Longest wait |
+| --- | --- | --- | --- | --- |
+| Three rules | 1.3 | 9,200 | 0 | 383 |
+| | 2 | 4,300 | 2,018 | 2,102 |
+| | 5 | 4,300 | 3,360 | 3,397 |
+| One limit per window, 50 ms; now `max-slowdown: 0s` | 1.3 | 7,450 | 0 | 312 |
+| | 2 | 650 | 0 | 400 |
+| | 5 | 450 | 0 | 1,314 |
+| **50 ms for new demand, 7 ms otherwise** | 1.3 | 7,450 | 0 | 312 |
+| | 2 | 3,050 | **0** | 1,814 |
+| | 5 | 3,000 | 2,311 | 2,369 |
+
+I built the single limit first, and expected it to replace everything. It passed the test that had been expected to fail, and failed all four cases of `aTransientSlowdownRefusesNothing`,
+with 1,368 to 7,156 refusals. The two cannot both hold: for its first 2 s, a lasting loss of capacity is that transient slowdown. The API promises to queue the slowdown, and the seconds after a failover
+are one too, so the default keeps the promise. `max-slowdown` gives the other behaviour to operators whose clients retry.
+
+## What remains
+
+- By default, a loss of more than half leaves a backlog that is older than 2 s, and is refused late. Serving it instead would refuse every new call for up to 10 s, which [an audit had found](load-shedding.md#the-audits-progress-limit).
+- No setting refuses within 200 ms of the onset: a burst of 0.4 s must be queued, and looks the same until then.
+- I had planned to merge more of the gateway's limiters into this rule. Most of them bound memory by bytes, which a delay does not. `ConnectionDelay` measures a queue that no partition sees, and the reserve for
+  starved slots decides who is admitted, not how many.
