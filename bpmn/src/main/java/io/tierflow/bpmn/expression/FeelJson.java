@@ -38,7 +38,21 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** Converts between JSON and FEEL values for one evaluation. */
 final class FeelJson {
-  static final ValueMapper VALUE_MAPPER = ValueMapper.defaultValueMapper();
+  /** Each read of a variable converts it, which in the default mapper throws an exception. */
+  static final ValueMapper VALUE_MAPPER =
+      new ValueMapper() {
+        private final ValueMapper defaultMapper = ValueMapper.defaultValueMapper();
+
+        @Override
+        public Val toVal(Object value) {
+          return value instanceof Val converted ? converted : defaultMapper.toVal(value);
+        }
+
+        @Override
+        public Object unpackVal(Val value) {
+          return defaultMapper.unpackVal(value);
+        }
+      };
 
   private static final JsonFactory OUTPUT_FACTORY = new JsonFactory();
   private static final int MAX_PLAIN_SCALE = 100;
