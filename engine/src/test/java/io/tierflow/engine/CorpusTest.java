@@ -8,6 +8,7 @@ import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.model.BoundaryEvent;
 import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.CatchEvent;
@@ -34,10 +35,27 @@ import org.junit.jupiter.api.TestFactory;
 /** Runs every model of the corpus that compiles to its end, with generic workers and publishers. */
 class CorpusTest {
   private static final Path CORPUS = Path.of("../../shared/bpmn-corpus");
+  private static final Path PROJECTS = Path.of("../../shared/camunda-corpus");
+  private static final List<String> DECISION_FILES =
+      List.of(
+          "sokhai-cambodia+camunda8-lab/process/dmn/stock-check.dmn",
+          "OlehKondratow+camunda8-tutorial/zeebe-tutorial/dmn/credit-route.dmn");
+
+  /** The corpus has no valid file for these, so a constant replaces each. */
+  private static final List<String> ABSENT_DECISION_IDS =
+      List.of(
+          "approval_routing_tree",
+          "benchmark-decision",
+          "checkCredibilityDecision",
+          "checkCreditRating");
+
   private static final String VARIABLES =
       """
       {'list':[1,2],'benchmark_starter_id':'s','var2':true,'hasEmptySpots':true,'data':1,'x':6,
-      'conditionVariable':true,'success':true%s}\
+      'quantity':3,'amount':100,'automaticProcessing':false,'department':1,'isApprove':'true',
+      'withdraw_vacation':'false','reminder_date':'2030-01-01T00:00:00Z','items':[1],
+      'jobType':'work','cancellationPossible':false,
+      'alternativeFound':true,'conditionVariable':true,'success':true%s}\
       """;
 
   @TestFactory
@@ -47,8 +65,8 @@ class CorpusTest {
     try (Stream<Path> files = Files.list(CORPUS)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".bpmn")).sorted().toList()) {
         String xml = Files.readString(file);
-        // CorpusRunTest covers the malformed model, and the one that needs a decision.
-        if (!xml.contains("calledDecision") && !file.toString().contains("BpmnParser")) {
+        // The compiler's own tests cover the models that it refuses.
+        if (!file.toString().contains("BpmnParser")) {
           tests.add(DynamicTest.dynamicTest(file.getFileName().toString(), () -> runModel(xml)));
         }
       }
@@ -57,8 +75,37 @@ class CorpusTest {
     return tests.stream();
   }
 
-  private static void runModel(String xml) {
+  @TestFactory
+  Stream<DynamicTest> runsTheProjectsWithDecisionsOrUserTasksToAnEnd() throws IOException {
+    assumeTrue(Files.isDirectory(PROJECTS));
+    List<DynamicTest> tests = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(PROJECTS)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".bpmn")).sorted().toList()) {
+        String xml = Files.readString(file);
+        if ((xml.contains("calledDecision") || xml.contains(":userTask "))
+            && !xml.contains("adHocSubProcess")) {
+          tests.add(DynamicTest.dynamicTest(file.getFileName().toString(), () -> runModel(xml)));
+        }
+      }
+    }
+    assertThat(tests).hasSizeGreaterThan(10);
+    return tests.stream();
+  }
+
+  private static void deployDecisions(MemoryCluster cluster)
+      throws IOException, InvalidModelException {
+    TestDeployments deployments = new TestDeployments(cluster);
+    for (String id : ABSENT_DECISION_IDS) {
+      deployments.deployResources(deployments.createDecisions(id, "", "true"));
+    }
+    for (String name : Files.isDirectory(PROJECTS) ? DECISION_FILES : List.<String>of()) {
+      deployments.deployResources(deployments.readDecisions(PROJECTS.resolve(name)));
+    }
+  }
+
+  private static void runModel(String xml) throws IOException, InvalidModelException {
     TestClient client = new TestClient(new MemoryCluster(1));
+    deployDecisions(client.cluster);
     client.deployResource(
         createProcess("benchmark-subprocess", connectItems(START, createTask("called"), END)));
     for (ExecutableProcess process : client.deployResource(xml)) {

@@ -2,6 +2,9 @@ package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.BpmnCompiler;
+import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.decision.DecisionGraph;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.protocol.Bindings;
 import io.tierflow.protocol.DefinitionCatalog;
@@ -10,13 +13,18 @@ import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
-/** The role of the control tier, for a cluster that gets no other deployments. */
+/** The role of the control tier. The binding "deployment" needs a cluster without other ones. */
 final class TestDeployments {
   private final MemoryCluster cluster;
   private final DefinitionCatalog catalog = new DefinitionCatalog();
-  private long lastKey;
+
+  /** Above the keys that {@link TestClient} assigns. */
+  private long lastKey = 1 << 20;
 
   TestDeployments(MemoryCluster cluster) {
     this.cluster = cluster;
@@ -77,6 +85,16 @@ final class TestDeployments {
     addDefinition(resource, Kind.DECISION_REQUIREMENTS, "graph", "");
     addDefinition(resource, Kind.DECISION, "base", "");
     return addDefinition(resource, Kind.DECISION, id, versionTag);
+  }
+
+  Resource readDecisions(Path file) throws IOException, InvalidModelException {
+    byte[] content = Files.readAllBytes(file);
+    DecisionGraph graph = new ProcessCache().getOrCompileDecisions("a.dmn", content).getGraph();
+    Resource.Builder resource =
+        Resource.newBuilder().setName("a.dmn").setContent(ByteString.copyFrom(content));
+    addDefinition(resource, Kind.DECISION_REQUIREMENTS, graph.id(), "");
+    graph.decisionsById().keySet().forEach(id -> addDefinition(resource, Kind.DECISION, id, ""));
+    return resource.build();
   }
 
   Resource createForm(String id, String versionTag) {
