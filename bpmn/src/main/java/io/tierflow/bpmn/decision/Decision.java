@@ -13,13 +13,18 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.camunda.dmn.parser.ParsedDecision;
+import org.camunda.dmn.parser.ParsedDecisionTable;
 
 /**
  * A decision with those that it requires. Immutable and thread-safe. Its evaluation is metered,
  * limited and moved to another thread exactly like that of one expression.
  */
 public final class Decision {
+  /** The cost of a rule whose first input entry is a constant that does not match. */
+  private static final int RULE_COST = 40;
+
   private final ParsedDecision parsed;
+  private final int ruleCount;
   private final String versionTag;
   private final List<Decision> requiredDecisions;
   private final Set<String> ownVariableNames;
@@ -34,6 +39,7 @@ public final class Decision {
       Set<String> ownVariableNames,
       Set<String> knowledgeVariableNames) {
     this.parsed = parsed;
+    ruleCount = parsed.logic() instanceof ParsedDecisionTable table ? table.rules().size() : 0;
     this.versionTag = versionTag;
     this.requiredDecisions = requiredDecisions;
     this.ownVariableNames = ownVariableNames;
@@ -59,14 +65,16 @@ public final class Decision {
    * names the decision that failed, and quotes no variable's value.
    */
   public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
+    Set<Decision> decisions = collectDecisions();
     DecisionResult result;
     try {
       result =
           FeelSession.runSession(
               this,
-              collectVariableNames(lookup),
+              collectVariableNames(decisions, lookup),
               lookup,
               nowMillis,
+              RULE_COST * decisions.stream().mapToLong(decision -> decision.ruleCount).sum(),
               session -> new DecisionEvaluation(session, parsed, false).computeResult());
     } catch (LimitExceededException e) {
       result = createFailure(e);
@@ -85,7 +93,7 @@ public final class Decision {
   public DecisionResult traceEvaluation(VariableLookup lookup, long nowMillis) {
     try {
       FeelSession session =
-          FeelSession.openSession(collectVariableNames(lookup), lookup, nowMillis);
+          FeelSession.openSession(collectVariableNames(collectDecisions(), lookup), lookup, nowMillis);
       return new DecisionEvaluation(session, parsed, true).computeResult();
     } catch (LimitExceededException e) {
       return createFailure(e);
@@ -102,17 +110,23 @@ public final class Decision {
   }
 
   /** Storing this set for each decision would take memory quadratic in the graph's size. */
-  private SortedSet<String> collectVariableNames(VariableLookup lookup) {
-    SortedSet<String> names = new TreeSet<>(knowledgeVariableNames);
-    long visitedNameCount = names.size();
-    Set<Decision> visited = new HashSet<>();
+  private Set<Decision> collectDecisions() {
+    Set<Decision> decisions = new HashSet<>();
     for (Deque<Decision> pending = new ArrayDeque<>(List.of(this)); !pending.isEmpty(); ) {
       Decision decision = pending.pop();
-      if (visited.add(decision)) {
-        names.addAll(decision.ownVariableNames);
-        visitedNameCount += decision.ownVariableNames.size();
+      if (decisions.add(decision)) {
         pending.addAll(decision.requiredDecisions);
       }
+    }
+    return decisions;
+  }
+
+  private SortedSet<String> collectVariableNames(Set<Decision> decisions, VariableLookup lookup) {
+    SortedSet<String> names = new TreeSet<>(knowledgeVariableNames);
+    long visitedNameCount = names.size();
+    for (Decision decision : decisions) {
+      names.addAll(decision.ownVariableNames);
+      visitedNameCount += decision.ownVariableNames.size();
     }
     lookup.chargeCost(visitedNameCount);
     return names;

@@ -48,6 +48,7 @@ public final class FeelSession {
    * if it proves costly. No lookup of a variable happens inside {@code body}.
    *
    * @param key equal for bodies that compute the same result from the same variables
+   * @param expectedCost skips the first run if that would reach its limit anyway
    * @param body has no side effects
    */
   public static <T> T runSession(
@@ -55,13 +56,22 @@ public final class FeelSession {
       Collection<String> variableNames,
       VariableLookup lookup,
       long nowMillis,
+      long expectedCost,
       Function<FeelSession, T> body)
       throws EvaluationException {
     List<JsonVariable> variables = FeelEvaluation.fetchVariables(variableNames, lookup);
-    TrialEvaluation.Body<T> trial =
+    TrialEvaluation.Body<T> evaluation =
         bounded -> body.apply(new FeelSession(variables, bounded, nowMillis));
+    TrialEvaluation.Body<T> trial =
+        bounded -> {
+          if (expectedCost >= Expression.MAX_TRIAL_COST) {
+            // Aborts the trial, which then costs nothing.
+            bounded.chargeCost(Expression.MAX_COST);
+          }
+          return evaluation.evaluateWith(bounded);
+        };
     return TrialEvaluation.evaluateOrDetach(
-        lookup, trial, () -> new TrialEvaluation.Snapshot<>(key, variables, trial));
+        lookup, trial, () -> new TrialEvaluation.Snapshot<>(key, variables, evaluation));
   }
 
   /** Returns a session that stays on the caller's thread, whatever it costs. */

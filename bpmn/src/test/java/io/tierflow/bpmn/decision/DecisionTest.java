@@ -59,6 +59,17 @@ class DecisionTest {
   }
 
   @Test
+  void aTableOfManyRulesHasNoTrialOnTheCallersThread() throws Exception {
+    RecordingLookup lookup =
+        new RecordingLookup("{\"zone\": \"zone-1\", \"service\": \"express\", \"weight\": 3}");
+    Decision decision = compileDocument(Decisions.createRateTable(1_000)).getDecision("rate");
+
+    assertThat(decision.evaluateJson(lookup, 0)).asString(UTF_8).isEqualTo("15.5");
+    assertThat(lookup.detached).hasSize(1);
+    assertThat(lookup.callerCost).isLessThan(100);
+  }
+
+  @Test
   void aSmallTableRunsOnTheCallersThreadAndALargeOneOnAnother() throws Exception {
     String json = "{\"zone\": \"zone-0\", \"service\": \"express\", \"weight\": 12}";
     RecordingLookup lookup = new RecordingLookup(json);
