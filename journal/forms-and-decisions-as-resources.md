@@ -60,6 +60,8 @@ Beside it the Node.js SDK 8.8.13 deployed the same files and made 1,434 evaluati
 
 ## Not built
 
+All of these were [built later](decisions-in-the-engine.md), and partitions now store DMN files.
+
 - **Business rule tasks and bound call activities.** The partition can resolve both with `DefinitionCatalog` at `Transaction.getDeploymentSequence()`, and read a DMN file through `DeploymentReader`.
   A new leader's copy of the metadata can be behind that position, so the step must then wait. The version tags of processes are already in the summaries, except for those deployed by earlier releases.
 - **A user task's `formKey`** in searches and in the headers of a job, and Camunda's incident for a missing form.

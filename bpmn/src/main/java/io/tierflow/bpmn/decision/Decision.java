@@ -93,7 +93,8 @@ public final class Decision {
   public DecisionResult traceEvaluation(VariableLookup lookup, long nowMillis) {
     try {
       FeelSession session =
-          FeelSession.openSession(collectVariableNames(collectDecisions(), lookup), lookup, nowMillis);
+          FeelSession.openSession(
+              collectVariableNames(collectDecisions(), lookup), lookup, nowMillis);
       return new DecisionEvaluation(session, parsed, true).computeResult();
     } catch (LimitExceededException e) {
       return createFailure(e);

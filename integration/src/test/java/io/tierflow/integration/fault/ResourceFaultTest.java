@@ -136,7 +136,7 @@ class ResourceFaultTest {
                     .execute())
             .returns(version, response -> response.getDecisionVersion())
             .returns(Integer.toString(20 + version), response -> response.getDecisionOutput());
-        // Consecutive creations go to different partitions.
+        // Each creation can go to another partition.
         for (int index = 0; index < 8; index++) {
           assertThat(
                   client
