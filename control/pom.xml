@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tierflow</groupId>
       <artifactId>tierflow-raft</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -97,6 +97,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Expired messages are not being deleted. Run 'tierflow status'
+      - alert: TierflowBackupTooOld
+        # Only with a schedule. A backup that outlasts its interval delays the next one.
+        expr: >-
+          time() - max by (job) (tierflow_backup_restorable_timestamp_seconds)
+          > 2 * max by (job) (tierflow_backup_interval_seconds > 0) + 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest restorable point is {{ $value | humanizeDuration }} old. Run 'tierflow backup status'"
+      - alert: TierflowBackupFailed
+        expr: max by (job) (tierflow_backup_failed) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The last backup has failed. Run 'tierflow backup status'
       - alert: TierflowConnectionsNearLimit
         expr: tierflow_client_connections > 0.9 * tierflow_client_connections_limit
         for: 2m

@@ -8,6 +8,11 @@ tests:
       - {series: 'tierflow_engine_slots{job="tierflow", partition="1"}', values: 8192+0x40}
       - {series: 'tierflow_engine_slots{job="tierflow", partition="2"}', values: 8192+0x40}
       - {series: 'tierflow_member_up{job="tierflow", node="0"}', values: 1+0x40}
+      - {series: 'tierflow_backup_restorable_timestamp_seconds{job="tierflow"}', values: 0+15x40}
+      - {series: 'tierflow_backup_interval_seconds{job="tierflow"}', values: 60+0x40}
+      - {series: 'tierflow_backup_restorable_timestamp_seconds{job="unscheduled"}', values: -86400+0x40}
+      - {series: 'tierflow_backup_interval_seconds{job="unscheduled"}', values: 0+0x40}
+      - {series: 'tierflow_backup_failed{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_ready{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="0.1"}', values: 0+100x40}
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="+Inf"}', values: 0+100x40}
@@ -65,10 +70,13 @@ tests:
       - {series: 'tierflow_engine_failures_total{job="tierflow"}', values: 0+1x40}
       - {series: 'tierflow_engine_outbox_wait_seconds{job="tierflow", partition="1"}', values: 0+15x40}
       - {series: 'tierflow_purge_watermark_timestamp_seconds{job="tierflow"}', values: 1+0x40}
+      - {series: 'tierflow_backup_restorable_timestamp_seconds{job="tierflow"}', values: -7500+0x40}
+      - {series: 'tierflow_backup_interval_seconds{job="tierflow"}', values: 3600+0x40}
+      - {series: 'tierflow_backup_failed{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
       - {series: 'tierflow_certificate_expiry_timestamp_seconds{job="tierflow"}', values: 86400+0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 17}]
+        exp_samples: [{labels: '{}', value: 19}]

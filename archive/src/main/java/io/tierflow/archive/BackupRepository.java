@@ -1,105 +1,108 @@
 package io.tierflow.archive;
 
-import io.tierflow.archive.schema.BackupManifest;
-import io.tierflow.archive.schema.StoredFile;
-import io.tierflow.archive.store.ObjectStore;
-import io.tierflow.protocol.UnknownFormatException;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
+import static java.util.Objects.requireNonNull;
 
-/**
- * The backups in one store. A backup exists once its manifest does, which is written last and never
- * changes.
- */
+import io.tierflow.archive.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/** The backups in one store, which several clusters may share. All methods block. */
 public final class BackupRepository {
-  private static final String DIRECTORY = "backups";
+  private static final Comparator<BackupId> CHECKPOINT_ORDER =
+      Comparator.comparingLong(BackupId::checkpoint);
 
   private final ObjectStore store;
-  private final StoredFiles files;
 
   public BackupRepository(ObjectStore store) {
     this.store = store;
-    files = new StoredFiles(store);
   }
 
-  public StoredFiles getFiles() {
-    return files;
+  public BackupFiles getBackup(String backupId) throws InvalidBackupException {
+    return getBackup(
+        BackupId.parse(backupId)
+            .orElseThrow(() ->
+                new InvalidBackupException(
+                    "'" + backupId + "'",
+                    "is not the id of a backup. See 'tierflow backup list'")));
+  }
+
+  public BackupFiles getBackup(BackupId id) {
+    return new BackupFiles(store, id);
+  }
+
+  /** Returns the completed backups, by their start time. */
+  public List<BackupId> listBackups() throws IOException {
+    return listIds(BackupFiles.MANIFEST_DIRECTORY);
+  }
+
+  /** Returns the backups that are running, have failed, or are being deleted. */
+  public List<BackupId> listIncompleteBackups() throws IOException {
+    List<BackupId> ids = new ArrayList<>(listIds(BackupFiles.MARKER_DIRECTORY));
+    ids.removeAll(listBackups());
+    return ids;
   }
 
   /**
-   * Returns the id of the backup, whose files must be stored. It may be repeated with an equal
-   * manifest.
+   * Returns the backup {@code backupId}, or the newest one if that is empty. There is no newest one
+   * among those of unrelated clusters.
    */
-  public String commitBackup(BackupManifest manifest) throws IOException {
-    String backupId = createId(manifest);
-    String location = store.getLocation(getObjectName(backupId));
-    byte[] bytes = ManifestFormat.encodeManifest(manifest);
-    if (bytes.length > ManifestFormat.MAX_BYTES) {
+  public BackupFiles selectBackup(String backupId) throws IOException {
+    if (!backupId.isEmpty()) {
+      return getBackup(backupId);
+    }
+    String location = store.getLocation(BackupFiles.MANIFEST_DIRECTORY);
+    List<BackupId> ids = listBackups();
+    if (ids.isEmpty()) {
+      throw new InvalidBackupException(location, "has no manifest of a completed backup");
+    }
+    Map<Long, BackupId> newestByCluster = new TreeMap<>();
+    ids.forEach(
+        id -> newestByCluster.merge(id.clusterId(), id, BinaryOperator.maxBy(CHECKPOINT_ORDER)));
+    Set<Long> originIds = new HashSet<>();
+    for (BackupId id : newestByCluster.values()) {
+      originIds.add(getBackup(id).readManifest().getOriginClusterId());
+    }
+    if (originIds.size() > 1) {
       throw new InvalidBackupException(
           location,
-          "would have %d bytes; the limit is %d".formatted(bytes.length, ManifestFormat.MAX_BYTES));
+          "has backups of unrelated clusters. Choose one with --backup, such as one of "
+              + newestByCluster.values());
     }
-    // What a restore would refuse must not count as a backup.
-    for (StoredFile file : listFiles(ManifestFormat.decodeManifest(location, bytes))) {
-      files.requirePresent(file);
-    }
-    if (!store.createObject(getObjectName(backupId), bytes)) {
-      throw new InvalidBackupException(location, "already describes another backup");
-    }
-    return backupId;
+    return getBackup(requireNonNull(newestByCluster.get(ids.getLast().clusterId())));
   }
 
-  /** Sorted by cluster, and then by checkpoint. */
-  public List<String> listBackupIds() throws IOException {
-    return store.listObjects(DIRECTORY).stream()
-        .map(name -> name.substring(DIRECTORY.length() + 1))
-        .toList();
+  /** Leaves {@code keepCount} backups of the cluster of {@code newest}, which counts as one. */
+  public void expireBackups(BackupId newest, int keepCount) throws IOException {
+    List<BackupId> expiredIds =
+        listBackups().stream()
+            .filter(id -> id.precedes(newest))
+            .sorted(CHECKPOINT_ORDER.reversed())
+            .skip(keepCount - 1L)
+            .toList();
+    for (BackupId id : expiredIds) {
+      getBackup(id).deleteManifest();
+    }
   }
 
-  /**
-   * @throws UnknownFormatException if a later release is needed
-   */
-  public BackupManifest readManifest(String backupId) throws IOException {
-    String location = store.getLocation(getObjectName(backupId));
-    byte[] bytes = store.readObject(getObjectName(backupId), ManifestFormat.MAX_BYTES);
-    if (bytes == null) {
-      throw new InvalidBackupException(location, "does not exist");
-    }
-    BackupManifest manifest = ManifestFormat.decodeManifest(location, bytes);
-    if (!createId(manifest).equals(backupId)) {
-      throw new InvalidBackupException(location, "is the manifest of backup " + createId(manifest));
-    }
-    return manifest;
-  }
-
-  /** Reads the whole backup, and returns the first problem of each invalid file. */
-  public List<String> verifyBackup(String backupId) throws IOException {
-    List<String> problems = new ArrayList<>();
-    for (StoredFile file : listFiles(readManifest(backupId))) {
-      try {
-        files.downloadFile(file, OutputStream.nullOutputStream());
-      } catch (InvalidBackupException problem) {
-        problems.add(String.valueOf(problem.getMessage()));
+  /** Frees the space of the failed and expired backups that precede {@code current}. */
+  public void deleteLeftovers(BackupId current) throws IOException {
+    for (BackupId id : listIds(BackupFiles.MARKER_DIRECTORY)) {
+      if (id.precedes(current)) {
+        getBackup(id).deleteUnlistedObjects();
       }
     }
-    return problems;
   }
 
-  private static List<StoredFile> listFiles(BackupManifest manifest) {
-    return manifest.getGroupsList().stream()
-        .flatMap(group -> ManifestFormat.listFiles(group).stream())
+  private List<BackupId> listIds(String directory) throws IOException {
+    return store.listObjects(directory).stream()
+        .flatMap(name -> BackupId.parse(name.substring(directory.length() + 1)).stream())
         .toList();
-  }
-
-  private static String createId(BackupManifest manifest) {
-    return String.format(
-        Locale.ROOT, "%016x-%012d", manifest.getClusterId(), manifest.getCheckpoint());
-  }
-
-  private static String getObjectName(String backupId) {
-    return DIRECTORY + "/" + backupId;
   }
 }

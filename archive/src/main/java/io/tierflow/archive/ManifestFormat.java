@@ -1,22 +1,17 @@
 package io.tierflow.archive;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import io.tierflow.archive.schema.BackupManifest;
-import io.tierflow.archive.schema.GroupBackup;
-import io.tierflow.archive.schema.LogPosition;
-import io.tierflow.archive.schema.LogSegment;
-import io.tierflow.archive.schema.StoredFile;
-import io.tierflow.protocol.FeatureLevels;
-import io.tierflow.protocol.UnknownFormatException;
+import io.tierflow.archive.schema.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
- * A manifest is a magic number, a CRC32C of what follows it, the format version and a protobuf
- * message. The first three have the same layout in every version.
+ * A manifest, or a partition's part of one, is a magic number, a CRC32C of what follows it, the
+ * format version and a protobuf message. The first three have the same layout in every version.
  */
 final class ManifestFormat {
   static final int MAX_BYTES = 64 << 20;
@@ -26,23 +21,21 @@ final class ManifestFormat {
   private static final int CHECKSUM_OFFSET = Integer.BYTES;
   private static final int VERSION_OFFSET = 2 * Integer.BYTES;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
-  private static final int DIGEST_BYTES = 32;
-
-  /** A restore creates files of these names in a directory of its own. */
-  private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]{0,254}");
 
   private ManifestFormat() {}
 
-  static byte[] encodeManifest(BackupManifest manifest) {
-    ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + manifest.getSerializedSize());
-    buffer.putInt(MAGIC).putInt(0).putInt(VERSION).put(manifest.toByteArray());
+  static byte[] encodeMessage(String location, Message message) throws InvalidBackupException {
+    int sizeBytes = HEADER_BYTES + message.getSerializedSize();
+    if (sizeBytes > MAX_BYTES) {
+      throw new InvalidBackupException(
+          location, "would have %d bytes; the limit is %d".formatted(sizeBytes, MAX_BYTES));
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+    buffer.putInt(MAGIC).putInt(0).putInt(VERSION).put(message.toByteArray());
     return buffer.putInt(CHECKSUM_OFFSET, computeChecksum(buffer.array())).array();
   }
 
-  /**
-   * @throws UnknownFormatException if a later release is needed
-   */
-  static BackupManifest decodeManifest(String location, byte[] bytes) throws IOException {
+  static <T> T decodeMessage(String location, byte[] bytes, Parser<T> parser) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES || buffer.getInt(0) != MAGIC) {
       throw new InvalidBackupException(location, "is not the manifest of a Tierflow backup");
@@ -51,56 +44,27 @@ final class ManifestFormat {
       throw new InvalidBackupException(location, "is damaged");
     }
     if (buffer.getInt(VERSION_OFFSET) != VERSION) {
-      throw new UnknownFormatException(location + " of version " + buffer.getInt(VERSION_OFFSET));
+      throw new InvalidBackupException(
+          location,
+          "has format version %d, which needs a later release"
+              .formatted(buffer.getInt(VERSION_OFFSET)));
     }
-    BackupManifest manifest = BackupManifest.parseFrom(buffer.position(HEADER_BYTES));
-    FeatureLevels.checkReadable(location, manifest.getFeatureLevel(), FeatureLevels.SUPPORTED);
-    checkStructure(location, manifest);
-    return manifest;
+    return parser.parseFrom(buffer.position(HEADER_BYTES));
   }
 
-  static List<StoredFile> listFiles(GroupBackup group) {
-    return Stream.concat(
-            group.getBaseFilesList().stream(),
-            group.getSegmentsList().stream().map(LogSegment::getFile))
-        .toList();
-  }
-
-  private static void checkStructure(String location, BackupManifest manifest)
+  /** Throws unless {@code manifest} has consecutive deployments, and all slots. */
+  static void checkManifest(String location, BackupManifest manifest)
       throws InvalidBackupException {
-    if (manifest.getGroupsCount() < 2 || manifest.getGroups(0).getGroupId() != 0) {
-      throw new InvalidBackupException(location, "lacks the control group or the partitions");
+    int nextSequence = 1;
+    for (StoredObject object : manifest.getDeploymentsList()) {
+      if (object.getStart() != nextSequence) {
+        throw new InvalidBackupException(location, "lacks deployment " + nextSequence);
+      }
+      nextSequence = object.getEnd();
     }
-    int previousId = -1;
-    for (GroupBackup group : manifest.getGroupsList()) {
-      if (group.getGroupId() <= previousId) {
-        throw new InvalidBackupException(
-            location, "lists group %d out of order".formatted(group.getGroupId()));
-      }
-      previousId = group.getGroupId();
-      checkLog(location, group);
-      for (StoredFile file : listFiles(group)) {
-        if (!FILE_NAME.matcher(file.getName()).matches()
-            || file.getChunksList().stream()
-                .anyMatch(chunk -> chunk.getSha256().size() != DIGEST_BYTES)) {
-          throw new InvalidBackupException(
-              location, "lists an invalid file of group " + group.getGroupId());
-        }
-      }
-    }
-  }
-
-  private static void checkLog(String location, GroupBackup group) throws InvalidBackupException {
-    LogPosition position = group.getBasePosition();
-    for (LogSegment segment : group.getSegmentsList()) {
-      if (!segment.getPrevious().equals(position)
-          || segment.getLast().getIndex() <= position.getIndex()) {
-        throw new InvalidBackupException(
-            location,
-            "has a gap in the log of group %d after index %d"
-                .formatted(group.getGroupId(), position.getIndex()));
-      }
-      position = segment.getLast();
+    OptionalInt missingSlot = new SlotSources(manifest).findMissingSlot();
+    if (missingSlot.isPresent()) {
+      throw new InvalidBackupException(location, "lacks slot " + missingSlot.getAsInt());
     }
   }
 

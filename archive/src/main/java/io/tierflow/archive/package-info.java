@@ -1,4 +1,4 @@
-/** The stored format of backups. No node uses it yet; see journal/archive.md. */
+/** The stored format of backups, and the event loops' access to it. See journal/backup.md. */
 @NullMarked
 package io.tierflow.archive;
 

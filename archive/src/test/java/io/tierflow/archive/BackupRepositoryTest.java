@@ -3,173 +3,171 @@ package io.tierflow.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.archive.schema.BackupManifest;
-import io.tierflow.archive.schema.LogPosition;
-import io.tierflow.archive.schema.StoredFile;
+import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.store.DirectoryStore;
-import io.tierflow.protocol.UnknownFormatException;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.SlotRange;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Random;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupRepositoryTest {
-  private final byte[] table = new byte[StoredFiles.MAX_CHUNK_BYTES + 5];
-  private final BackupManifest.Builder manifest =
-      BackupManifest.newBuilder().setClusterId(0xAB).setCheckpoint(9).setFeatureLevel(4);
+  private static final long CLUSTER_ID = -7;
+  private static final SlotRange ALL_SLOTS = Slots.createRange(0, Slots.COUNT);
 
   @TempDir Path directory;
   private BackupRepository repository;
 
   @BeforeEach
-  void uploadFiles() throws IOException {
-    new Random(1).nextBytes(table);
+  void openRepository() {
     repository = new BackupRepository(new DirectoryStore(directory));
-    manifest
-        .addGroupsBuilder()
-        .setGroupId(0)
-        .addBaseFiles(uploadFile("MANIFEST-1", new byte[] {1}));
-    manifest
-        .addGroupsBuilder()
-        .setGroupId(3)
-        .addBaseFiles(uploadFile("7.sst", table))
-        .setBasePosition(createPosition(10, 2))
-        .addSegmentsBuilder()
-        .setPrevious(createPosition(10, 2))
-        .setLast(createPosition(15, 3))
-        .setFile(uploadFile("log-11", new byte[] {2}));
   }
 
   @Test
-  void aBackupExistsOnlyOnceItIsCommitted() throws IOException {
-    assertThat(repository.listBackupIds()).isEmpty();
-
-    String laterId = repository.commitBackup(manifest.clone().setCheckpoint(10).build());
-    String backupId = repository.commitBackup(manifest.build());
-
-    assertThat(repository.listBackupIds()).containsExactly(backupId, laterId);
-    assertThat(repository.verifyBackup(backupId)).isEmpty();
-    assertThat(repository.readManifest(backupId)).isEqualTo(manifest.build());
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    repository.getFiles().downloadFile(manifest.getGroups(1).getBaseFiles(0), output);
-    assertThat(Arrays.mismatch(output.toByteArray(), table)).isNegative();
-  }
-
-  @Test
-  void aCommitCanBeRepeatedButNotChanged() throws IOException {
-    String backupId = repository.commitBackup(manifest.build());
-
-    assertThat(repository.commitBackup(manifest.build())).isEqualTo(backupId);
-    assertInvalid(
-        () -> repository.commitBackup(manifest.setCheckpointTimeMillis(1).build()),
-        "already describes another backup");
-  }
-
-  @Test
-  void uploadsOnlyTheChunksThatAreMissingOrTruncated() throws IOException {
-    StoredFile file = manifest.getGroups(1).getBaseFiles(0);
-    Files.setLastModifiedTime(findChunk(file, 0), FileTime.fromMillis(0));
-    Files.write(findChunk(file, 1), new byte[2]);
-    assertInvalid(
-        () -> repository.commitBackup(manifest.build()),
-        findChunk(file, 1) + " is missing or truncated");
-
-    uploadFile("8.sst", table);
-
-    assertThat(Files.getLastModifiedTime(findChunk(file, 0)).toMillis()).isZero();
-    assertThat(repository.verifyBackup(repository.commitBackup(manifest.build()))).isEmpty();
-  }
-
-  @Test
-  void namesEachDamagedAndMissingObject() throws IOException {
-    String backupId = repository.commitBackup(manifest.build());
-    Path damagedChunk = findChunk(manifest.getGroups(1).getBaseFiles(0), 1);
-    Path missingChunk = findChunk(manifest.getGroups(1).getSegments(0).getFile(), 0);
-    Files.write(damagedChunk, new byte[5]);
-    Files.delete(missingChunk);
-
-    assertThat(repository.verifyBackup(backupId))
-        .containsExactly(
-            damagedChunk + " is damaged. It is a part of '7.sst'",
-            missingChunk + " is missing. It is a part of 'log-11'");
-  }
-
-  @Test
-  void refusesAManifestWithAnyByteChangedOrCutOff() throws IOException {
-    String backupId = repository.commitBackup(manifest.build());
-    Path file = directory.resolve("backups").resolve(backupId);
-    byte[] intact = Files.readAllBytes(file);
-    for (int offset = 0; offset < intact.length; offset++) {
-      byte[] changed = intact.clone();
-      changed[offset] ^= 1;
-      for (byte[] content : List.of(changed, Arrays.copyOf(intact, offset))) {
-        Files.write(file, content);
-        assertInvalid(() -> repository.readManifest(backupId), file.toString());
+  void namesEachFileThatIsDamagedMissingOrForeign() throws IOException {
+    BackupFiles files = writeBackup(new BackupId("20270101-000000", CLUSTER_ID, 1), CLUSTER_ID);
+    BackupFiles other = writeBackup(new BackupId("20270101-000001", CLUSTER_ID, 2), CLUSTER_ID);
+    for (String pattern : List.of("data/%s/base", "manifests/%s")) {
+      Path file = directory.resolve(pattern.formatted(files.getId()));
+      byte[] content = Files.readAllBytes(file);
+      List<byte[]> variants = new ArrayList<>();
+      variants.add(Files.readAllBytes(directory.resolve(pattern.formatted(other.getId()))));
+      variants.add(Arrays.copyOf(content, content.length + 1));
+      for (int index = 0; index < content.length; index++) {
+        variants.add(Arrays.copyOf(content, index));
+        variants.add(content.clone());
+        variants.getLast()[index] ^= 1;
       }
+      for (byte[] variant : variants) {
+        Files.write(file, variant);
+        assertThat(findProblems(files)).singleElement().asString().startsWith(file + " is ");
+      }
+      Files.delete(file);
+      assertThat(findProblems(files)).containsExactly(file + " is missing");
+      Files.write(file, content);
+      assertThat(findProblems(files)).isEmpty();
     }
   }
 
   @Test
-  void refusesTheManifestOfAnotherBackupOrOfALaterRelease() throws IOException {
-    String backupId = repository.commitBackup(manifest.build());
-    Path file = directory.resolve("backups").resolve(backupId);
+  void refusesTheManifestOfALaterRelease() throws IOException {
+    BackupFiles files = writeBackup(new BackupId("20270101-000000", CLUSTER_ID, 1), CLUSTER_ID);
+    Path file = directory.resolve("manifests/" + files.getId());
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(8, 2);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 8, bytes.capacity() - 8);
+    Files.write(file, bytes.putInt(4, (int) checksum.getValue()).array());
 
-    Files.write(file, ManifestFormat.encodeManifest(manifest.clone().setClusterId(1).build()));
-    assertInvalid(
-        () -> repository.readManifest(backupId),
-        "is the manifest of backup 0000000000000001-000000000009");
-
-    Files.write(file, ManifestFormat.encodeManifest(manifest.setFeatureLevel(99).build()));
-    assertThatThrownBy(() -> repository.readManifest(backupId))
-        .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("feature level 99");
+    assertThat(findProblems(files))
+        .containsExactly(file + " has format version 2, which needs a later release");
   }
 
   @Test
-  void commitsNoBackupThatCannotBeRestored() throws IOException {
-    BackupManifest.Builder forked = manifest.clone();
-    forked.getGroupsBuilder(1).setBasePosition(createPosition(10, 1));
-    BackupManifest.Builder escaping = manifest.clone();
-    escaping.getGroupsBuilder(1).getBaseFilesBuilder(0).setName("../7.sst");
+  void commitsNoManifestThatLacksASlot() {
+    BackupFiles files = repository.getBackup(new BackupId("20270101-000000", CLUSTER_ID, 1));
+    BackupManifest manifest =
+        BackupManifest.newBuilder().addPartitions(createPartition(Slots.createRange(0, 9))).build();
 
-    assertInvalid(
-        () -> repository.commitBackup(forked.build()), "gap in the log of group 3 after index 10");
-    assertInvalid(() -> repository.commitBackup(escaping.build()), "invalid file of group 3");
-    assertInvalid(
-        () -> repository.commitBackup(manifest.clone().removeGroups(0).build()),
-        "lacks the control group");
-    assertInvalid(
-        () -> repository.commitBackup(manifest.addGroups(manifest.getGroups(1)).build()),
-        "group 3 out of order");
-    assertThat(repository.listBackupIds()).isEmpty();
+    assertThatThrownBy(() -> files.commitManifest(manifest)).hasMessageEndingWith("lacks slot 9");
   }
 
-  private StoredFile uploadFile(String name, byte[] content) throws IOException {
-    return repository.getFiles().uploadFile(name, new ByteArrayInputStream(content));
+  @Test
+  void selectsTheNewestBackupOfRelatedClustersOnly() throws IOException {
+    assertThatThrownBy(() -> repository.selectBackup("")).hasMessageContaining("has no manifest");
+    // The clock was ahead at the first one.
+    writeBackup(new BackupId("20270105-000000", CLUSTER_ID, 9), CLUSTER_ID);
+    BackupId newest = new BackupId("20270101-000000", CLUSTER_ID, 10);
+    writeBackup(newest, CLUSTER_ID);
+    repository.getBackup(new BackupId("20270109-000000", CLUSTER_ID, 11)).writeMarker();
+    assertThat(repository.selectBackup("").getId()).isEqualTo(newest);
+
+    BackupId restored = new BackupId("20270110-000000", 1, 3);
+    writeBackup(restored, CLUSTER_ID);
+    assertThat(repository.selectBackup("").getId()).isEqualTo(restored);
+
+    writeBackup(new BackupId("20270102-000000", 2, 3), 2);
+    assertThatThrownBy(() -> repository.selectBackup(""))
+        .hasMessageContaining("unrelated clusters");
+    assertThat(repository.selectBackup(newest.toString()).getId()).isEqualTo(newest);
+    assertThatThrownBy(() -> repository.selectBackup("../a")).hasMessageContaining("is not the id");
   }
 
-  private Path findChunk(StoredFile file, int index) {
-    String digest = HexFormat.of().formatHex(file.getChunks(index).getSha256().toByteArray());
-    return directory.resolve("chunks").resolve(digest.substring(0, 2)).resolve(digest);
+  @Test
+  void retentionDeletesOnlyEarlierBackupsOfTheSameCluster() throws IOException {
+    List<BackupId> ids = new ArrayList<>();
+    for (long checkpoint : List.of(8L, 9L, 10L, 11L, 12L)) {
+      ids.add(
+          writeBackup(new BackupId("20270101-000000", CLUSTER_ID, checkpoint), CLUSTER_ID).getId());
+    }
+    BackupId foreign = writeBackup(new BackupId("20260101-000000", 1, 1), 1).getId();
+    BackupFiles foreignRunning = repository.getBackup(new BackupId("20260101-000000", 1, 2));
+    BackupFiles failed = repository.getBackup(new BackupId("20270101-000000", CLUSTER_ID, 7));
+    for (BackupFiles files : List.of(foreignRunning, failed)) {
+      files.writeMarker();
+      files.writeObject("base", MutationBatch.getDefaultInstance(), 0, 1);
+    }
+    Files.createFile(directory.resolve("data/" + failed.getId() + "/interrupted.tmp"));
+
+    repository.expireBackups(ids.get(3), 2);
+    repository.deleteLeftovers(ids.get(3));
+
+    List<BackupId> keptIds = List.of(foreign, ids.get(2), ids.get(3), ids.get(4));
+    assertThat(repository.listBackups()).containsExactlyInAnyOrderElementsOf(keptIds);
+    assertThat(repository.listIncompleteBackups()).containsExactly(foreignRunning.getId());
+    assertThat(directory.resolve("data").toFile().list()).hasSize(keptIds.size() + 1);
+    assertThat(keptIds).flatMap(id -> findProblems(repository.getBackup(id))).isEmpty();
   }
 
-  private static LogPosition createPosition(long index, long term) {
-    return LogPosition.newBuilder().setIndex(index).setTerm(term).build();
+  private BackupFiles writeBackup(BackupId id, long originClusterId) throws IOException {
+    BackupFiles files = repository.getBackup(id);
+    files.writeMarker();
+    MutationBatch.Builder batch = MutationBatch.newBuilder();
+    batch
+        .addMutationsBuilder()
+        .setKey(StorageKeys.getPrefix(0))
+        .setValue(ByteString.copyFromUtf8(id.toString()));
+    files.commitManifest(
+        BackupManifest.newBuilder()
+            .setId(id.toString())
+            .setOriginClusterId(originClusterId)
+            .addPartitions(
+                createPartition(ALL_SLOTS).addBase(files.writeObject("base", batch.build(), 0, 1)))
+            .build());
+    return files;
   }
 
-  private static void assertInvalid(ThrowingCallable call, String expectedMessage) {
-    assertThatThrownBy(call)
-        .isInstanceOf(InvalidBackupException.class)
-        .hasMessageContaining(expectedMessage);
+  private static PartitionBackup.Builder createPartition(SlotRange slots) {
+    PartitionBackup.Builder partition = PartitionBackup.newBuilder().setPartitionId(1);
+    partition
+        .getDirectoryBuilder()
+        .addEntriesBuilder()
+        .getAssignmentBuilder()
+        .setPartitionId(1)
+        .setSlots(slots);
+    return partition;
+  }
+
+  private static List<String> findProblems(BackupFiles files) {
+    try {
+      return files
+          .findProblems(Manifests.listObjects(files.readManifest()))
+          .flatMap(Optional::stream)
+          .toList();
+    } catch (IOException problem) {
+      return List.of(problem.getMessage());
+    }
   }
 }

@@ -86,13 +86,16 @@ public final class AdminClient implements AutoCloseable {
   }
 
   ControlResponse submitOperation(ControlRequest.Builder request) {
+    return requireSuccess(sendOperation(request));
+  }
+
+  ControlResponse sendOperation(ControlRequest.Builder request) {
     String address = queryMember(ClusterViewRequest.getDefaultInstance()).address();
-    return requireSuccess(
-        callNode(
-            address,
-            AdminService.SUBMIT_OPERATION,
-            request.build(),
-            AdminService.CONTROL_TIMEOUT_MILLIS + VIEW_TIMEOUT_MILLIS));
+    return callNode(
+        address,
+        AdminService.SUBMIT_OPERATION,
+        request.build(),
+        AdminService.CONTROL_TIMEOUT_MILLIS + VIEW_TIMEOUT_MILLIS);
   }
 
   static ControlResponse requireSuccess(ControlResponse response) {

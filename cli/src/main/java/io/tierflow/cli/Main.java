@@ -31,6 +31,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       ResizeCommand.class,
       UpgradeCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,
       ResourceCommand.class,

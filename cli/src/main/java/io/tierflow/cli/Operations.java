@@ -39,9 +39,29 @@ final class Operations {
   static Metadata awaitCompletion(
       AdminClient client, Predicate<ControlOperation> filter, PrintWriter progress)
       throws InterruptedException {
+    return awaitView(
+            client,
+            filter,
+            view ->
+                view.hasControlStatus()
+                    && view.getControlStatus().getOperationsList().stream().noneMatch(filter),
+            progress)
+        .getMetadata();
+  }
+
+  /** Prints the progress of the matching operations until a view meets {@code condition}. */
+  static ClusterView awaitView(
+      AdminClient client,
+      Predicate<ControlOperation> filter,
+      Predicate<ClusterView> condition,
+      PrintWriter progress)
+      throws InterruptedException {
     String lastLine = "";
     while (true) {
       ClusterView view = queryProgress(client);
+      if (condition.test(view)) {
+        return view;
+      }
       String line =
           view.hasControlStatus()
               ? view.getControlStatus().getOperationsList().stream()
@@ -49,10 +69,7 @@ final class Operations {
                   .map(ControlOperation::getDescription)
                   .collect(Collectors.joining("; "))
               : "Waiting for the control group";
-      if (line.isEmpty()) {
-        return view.getMetadata();
-      }
-      if (!line.equals(lastLine)) {
+      if (!line.isEmpty() && !line.equals(lastLine)) {
         progress.println(line);
         lastLine = line;
       }

@@ -3,6 +3,7 @@ package io.tierflow.control;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.Timelines;
 import io.tierflow.protocol.schema.ControlMessage;
@@ -18,6 +19,7 @@ import java.util.Map;
 /** Sends a node's control messages, and tracks its cluster, the control leader and other peers. */
 final class ControlChannel {
   final LoopContext context;
+  ArchiveAccess archives = ArchiveAccess.NONE;
   private final List<Integer> seedIds;
   private final Map<Integer, String> addressByNode = new HashMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();

@@ -3,6 +3,9 @@ package io.tierflow.control;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.control.backup.BackupCoordinator;
+import io.tierflow.control.backup.CoordinatorContext;
+import io.tierflow.control.backup.RestoreCoordinator;
 import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.history.EventRetention;
 import io.tierflow.control.history.HistoryRules;
@@ -63,6 +66,8 @@ final class ControlLeader {
   private final SlotMover mover;
   private final ResizeCoordinator resizes;
   private final HotPartitionBalancer hotPartitions;
+  private final BackupCoordinator backups;
+  private final RestoreCoordinator restores;
   private final StatusReporter status;
   private final IdempotentResponses responses;
   private final BatchTrigger proposalTrigger;
@@ -108,8 +113,21 @@ final class ControlLeader {
     mover = new SlotMover(state, statistics, settings.moveBytesPerSecond());
     resizes = new ResizeCoordinator(mover);
     hotPartitions = new HotPartitionBalancer(mover, settings.hotPartitionDelayMillis());
-    status = new StatusReporter(state, statistics, resizes);
-    RequestExecutor executor = new RequestExecutor(state, statistics, deployments, resizes, status);
+    CoordinatorContext context =
+        new CoordinatorContext(
+            state,
+            statistics,
+            session,
+            channel.context.loop(),
+            channel.archives,
+            () -> getCommittedDeployments().reader(),
+            checkpoints::raiseCheckpoint,
+            () -> proposeChanges(MutationBatch.newBuilder()));
+    backups = new BackupCoordinator(context);
+    restores = new RestoreCoordinator(context, deployments, watermark::resetWatermark);
+    status = new StatusReporter(state, statistics, resizes, backups, restores);
+    RequestExecutor executor =
+        new RequestExecutor(state, statistics, deployments, resizes, backups, restores, status);
     responses = new IdempotentResponses(stored.responses(), executor);
     long intervalNanos =
         Math.max(
@@ -124,12 +142,15 @@ final class ControlLeader {
     recordControlGroup();
     checkpoints.raiseCheckpoint();
     HistoryRules.initializeHistory(state);
+    backups.start();
     proposeChanges(MutationBatch.newBuilder());
     scheduleTick();
   }
 
   void stop() {
     stopped = true;
+    backups.stop();
+    restores.stop();
   }
 
   Metadata getCommitted() {
@@ -268,6 +289,7 @@ final class ControlLeader {
       eventRetention.addReport(report);
       watermark.addReport(report, tagged.getPurgeRound());
       reclaimer.addReferences(report.getReferences());
+      backups.onReport(report);
     }
   }
 
@@ -306,13 +328,18 @@ final class ControlLeader {
       eventRetention.applyLimits();
       HistoryRules.planIndexNode(state, members::isNodeDead);
     }
-    reclaimer.onTick(TICK_MILLIS);
+    backups.onTick(TICK_MILLIS);
+    restores.onTick();
+    if (!backups.hasCut() && !restores.isInProgress()) {
+      reclaimer.onTick(TICK_MILLIS);
+    }
     status.onTick(TICK_MILLIS);
     if (elapsedMillis % PLAN_INTERVAL_MILLIS == 0) {
       planReplicas();
       resizes.advanceResize();
     }
-    if (elapsedMillis % HotPartitionBalancer.SAMPLE_INTERVAL_MILLIS == 0) {
+    if (elapsedMillis % HotPartitionBalancer.SAMPLE_INTERVAL_MILLIS == 0
+        && !restores.isInProgress()) {
       hotPartitions.sampleLoad();
     }
     if (responses.hasExpired(elapsedMillis) && session.isAcceptingProposals()) {

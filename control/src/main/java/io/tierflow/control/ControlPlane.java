@@ -3,6 +3,7 @@ package io.tierflow.control;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.ControlMessage;
@@ -244,6 +245,11 @@ public final class ControlPlane {
   public void submitRequest(
       ControlRequest request, long timeoutMillis, Consumer<ControlResponse> callback) {
     calls.submitRequest(request, timeoutMillis, callback);
+  }
+
+  /** Call before {@link #start}. */
+  public void setArchiveAccess(ArchiveAccess archives) {
+    channel.archives = archives;
   }
 
   /** The result is thread-safe. */

@@ -75,10 +75,20 @@ final class PurgeWatermark {
     if (watermarkMillis != 0 && watermarkMillis != state.getHeader().getPurgeWatermarkMillis()) {
       state.editHeader().setPurgeWatermarkMillis(watermarkMillis);
     }
-    previousMinimumMillis = minimumMillis;
+    beginRound(minimumMillis);
+    return true;
+  }
+
+  /** Permits no purge until two further rounds have ended. */
+  void resetWatermark() {
+    state.editHeader().clearPurgeWatermarkMillis();
+    beginRound(0);
+  }
+
+  private void beginRound(long endedMinimumMillis) {
+    previousMinimumMillis = endedMinimumMillis;
     round = channel.createNonce();
     roundMillis = 0;
     Arrays.fill(boundMillisBySlot, 0);
-    return true;
   }
 }

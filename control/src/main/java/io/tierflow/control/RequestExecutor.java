@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.control.backup.BackupCoordinator;
+import io.tierflow.control.backup.RestoreCoordinator;
 import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.placement.FeatureLevelRules;
@@ -20,6 +22,8 @@ final class RequestExecutor {
   private final ClusterStatistics statistics;
   private final DeploymentRegistry deployments;
   private final ResizeCoordinator resizes;
+  private final BackupCoordinator backups;
+  private final RestoreCoordinator restores;
   private final StatusReporter status;
 
   RequestExecutor(
@@ -27,11 +31,15 @@ final class RequestExecutor {
       ClusterStatistics statistics,
       DeploymentRegistry deployments,
       ResizeCoordinator resizes,
+      BackupCoordinator backups,
+      RestoreCoordinator restores,
       StatusReporter status) {
     this.state = state;
     this.statistics = statistics;
     this.deployments = deployments;
     this.resizes = resizes;
+    this.backups = backups;
+    this.restores = restores;
     this.status = status;
   }
 
@@ -42,6 +50,12 @@ final class RequestExecutor {
   ControlResponse executeRequest(ControlRequest request) {
     ControlResponse.Builder response = ControlResponse.newBuilder();
     try {
+      if (request.hasDeploy()
+          || request.hasDeleteDefinitionKey()
+          || request.hasResize()
+          || request.hasCreateBackup()) {
+        restores.requireNoRestore();
+      }
       switch (request.getOperationCase()) {
         case DEPLOY -> deployResources(request.getDeploy(), response);
         case DELETE_DEFINITION_KEY -> deleteDefinition(request.getDeleteDefinitionKey(), response);
@@ -79,6 +93,11 @@ final class RequestExecutor {
             FeatureLevelRules.raiseLevel(state, request.getRaiseFeatureLevel());
         case HISTORY -> HistoryRules.executeOperation(state, request.getHistory(), response);
         case GRANT_TAKEOVER -> Arbiter.grantTakeover(state, request.getGrantTakeover());
+        case CREATE_BACKUP -> backups.createBackup(request.getCreateBackup(), response);
+        case CANCEL_BACKUP -> backups.cancelBackup();
+        case SCHEDULE_BACKUPS -> backups.setSchedule(request.getScheduleBackups());
+        case START_RESTORE -> restores.startRestore(request.getStartRestore());
+        case FINISH_RESTORE -> restores.finishRestore();
         case GET_STATUS -> response.setControlStatus(status.createStatus());
         case OPERATION_NOT_SET ->
             throw new RefusalException("the request names no known operation");

@@ -2,6 +2,8 @@ package io.tierflow.control;
 
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 
+import io.tierflow.control.backup.BackupCoordinator;
+import io.tierflow.control.backup.RestoreCoordinator;
 import io.tierflow.control.placement.Membership;
 import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.control.state.ClusterState;
@@ -22,16 +24,25 @@ final class StatusReporter {
   private final ClusterState state;
   private final ClusterStatistics statistics;
   private final ResizeCoordinator resizes;
+  private final BackupCoordinator backups;
+  private final RestoreCoordinator restores;
 
   /** The time and the moved slots that this leader has observed of the running resize. */
   private long observedMillis;
 
   private int firstObservedSlotCount;
 
-  StatusReporter(ClusterState state, ClusterStatistics statistics, ResizeCoordinator resizes) {
+  StatusReporter(
+      ClusterState state,
+      ClusterStatistics statistics,
+      ResizeCoordinator resizes,
+      BackupCoordinator backups,
+      RestoreCoordinator restores) {
     this.state = state;
     this.statistics = statistics;
     this.resizes = resizes;
+    this.backups = backups;
+    this.restores = restores;
   }
 
   void onTick(long tickMillis) {
@@ -66,6 +77,8 @@ final class StatusReporter {
                         move.getTargetPartitionId()));
       }
     }
+    backups.describeOperation().ifPresent(status::addOperations);
+    restores.describeOperation().ifPresent(status::addOperations);
     state.getMembers().forEach(member -> describeMember(member, status));
     state.getLiveGroups().forEach(group -> describeGroup(group, status));
     return status.build();

@@ -39,14 +39,15 @@ class ModuleDependencyTest {
     "transport, protocol runtime",
     "bpmn, ''",
     "engine, protocol runtime bpmn",
-    "control, protocol runtime raft",
-    "partition, protocol runtime raft engine",
+    "archive, protocol runtime",
+    "control, protocol runtime raft archive",
+    "partition, protocol runtime raft engine archive",
     "gateway, protocol runtime bpmn",
     "history, protocol",
     "export, protocol history",
     "loadtest, ''",
-    "node, protocol runtime raft storage transport bpmn engine control partition gateway",
-    "cli, protocol gateway node loadtest"
+    "node, protocol runtime raft storage transport bpmn engine control partition gateway archive",
+    "cli, protocol gateway node loadtest archive"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {
     createDependencyRule(module, allowedModules).check(CLASSES);

@@ -1,5 +1,7 @@
 package io.tierflow.node;
 
+import io.tierflow.archive.ArchiveAccess;
+import io.tierflow.archive.store.StoreLocations;
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.ClientServer;
@@ -96,6 +98,9 @@ public final class NodeProcess {
     monitoring.addLoopMeters(threads.loopPool);
     core.setSurgeListener(threads.loopPool::prepareForSurge);
     core.setDamageSource(directory::listDamages);
+    core.setArchiveAccess(
+        new ArchiveAccess(
+            location -> StoreLocations.openStore(location, System.getenv()), threads.archivePool));
     core.setFeatureLevelListener(
         level -> threads.backgroundPool.execute(() -> directory.raiseVersion(level)));
     if (security != null) {

@@ -33,6 +33,9 @@ final class NodeThreads {
   /** These threads only wait. Their number bounds a batch of creations or deletions of stores. */
   private static final int STORE_THREAD_COUNT = 64;
 
+  /** These threads mostly wait for the store of a backup. They start with its first call. */
+  private static final int ARCHIVE_THREAD_COUNT = 16;
+
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   final LoopPool loopPool = new LoopPool("loop", CORE_COUNT, NodeThreads::haltProcess);
@@ -46,6 +49,8 @@ final class NodeThreads {
   final ExecutorService storePool = createPool("store", STORE_THREAD_COUNT);
   final ExecutorService compilerPool = createPool("compiler", COMPILER_THREAD_COUNT);
   final ExecutorService deploymentPool = createPool("deployment", COMPILER_THREAD_COUNT);
+
+  final ExecutorService archivePool = createPool("archive", ARCHIVE_THREAD_COUNT);
 
   private final List<NettyEventLoop> loops = new ArrayList<>(List.of(loop));
 
@@ -78,6 +83,8 @@ final class NodeThreads {
   void stop() {
     clientLoops.shutdownGracefully().awaitUninterruptibly();
     loops.forEach(NettyEventLoop::close);
+    // A store can block for minutes, and a backup survives any interruption.
+    archivePool.shutdownNow();
     List.of(
             logWriter,
             stateWriter,

@@ -2,6 +2,8 @@ package io.tierflow.partition;
 
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.GatewayId;
+import io.tierflow.partition.backup.BackupSource;
+import io.tierflow.partition.backup.RestoreTarget;
 import io.tierflow.partition.command.PartitionEngineHost;
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.partition.command.RequestIntake;
@@ -41,6 +43,8 @@ final class ActivePartition {
   private final DeploymentInstaller deployments;
   private final HandoffSource handoffSource;
   private final HandoffTarget handoffTarget;
+  private final BackupSource backupSource;
+  private final RestoreTarget restoreTarget;
   private final DictionaryRemover dictionaryRemover;
   private final PartitionEvents events;
   private final BatchTrigger reportTrigger;
@@ -65,6 +69,9 @@ final class ActivePartition {
     dictionaryRemover = new DictionaryRemover(state);
     handoffSource = new HandoffSource(state, engine, reportTrigger::requestRun);
     handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
+    backupSource =
+        new BackupSource(state, deployments::hasPendingReclamation, reportTrigger::requestRun);
+    restoreTarget = new RestoreTarget(state, engine, reportTrigger::requestRun);
   }
 
   void start() {
@@ -81,6 +88,8 @@ final class ActivePartition {
     state.ended = true;
     state.scheduler.stop();
     handoffSource.close();
+    backupSource.close();
+    restoreTarget.close();
     deployments.close();
     closeReferenceScanner();
   }
@@ -117,6 +126,10 @@ final class ActivePartition {
   void onMessage(int fromNodeId, Envelope envelope) {
     if (state.counters.causalContext.mergeEnvelope(envelope)) {
       state.pipeline.requestHeaderWrite();
+    }
+    // Requests get their refusals. The other senders repeat their messages.
+    if (state.counters.isRestoring && !envelope.hasRequests()) {
+      return;
     }
     if (envelope.hasRequests()) {
       RequestBatch batch = envelope.getRequests();
@@ -177,6 +190,9 @@ final class ActivePartition {
     state.clock.recordNewReplicas();
     state.pipeline.runAppliedActions();
     state.scheduler.requestRun();
+    if (state.counters.isRestoring) {
+      restoreTarget.advanceRestore();
+    }
     if (state.pipeline.hasPendingBatch()) {
       state.environment.proposalTrigger.requestRun();
     }
@@ -200,7 +216,9 @@ final class ActivePartition {
     engine.onTick();
     advanceControlOrders();
     advanceReferenceScan();
-    events.onTick();
+    if (!state.counters.isRestoring) {
+      events.onTick();
+    }
     dictionaryRemover.onTick(stateBytes);
     long nowMillis = state.environment.getMonotonicMillis();
     if (nowMillis >= nextReportMillis) {
@@ -214,8 +232,10 @@ final class ActivePartition {
   }
 
   private void advanceControlOrders() {
+    restoreTarget.advanceRestore();
+    backupSource.advanceBackup();
     deployments.installNextDeployment();
-    if (state.session.isAcceptingProposals()) {
+    if (state.session.isAcceptingProposals() && !state.counters.isRestoring) {
       // A reclamation decides whether a handoff includes the definitions.
       if (outgoingMoves.isEmpty() || !deployments.hasPendingReclamation()) {
         handoffSource.advanceMoves(outgoingMoves);
@@ -263,7 +283,10 @@ final class ActivePartition {
             .setCommitted(assignment)
             .setDeploymentSequence(state.counters.deploymentSequence)
             .setDeploymentFailure(deployments.getFailure())
-            .setPurgeBoundMillis(Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
+            .setPurgeBoundMillis(
+                state.counters.isRestoring
+                    ? 0
+                    : Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
             .setIsCongested(state.environment.congestion.wasRecentlyCongested())
             .setCheckpoint(state.counters.causalContext.getCheckpoint())
             .setEventBytes(state.eventBuffer.getWrittenBytes())
@@ -271,6 +294,8 @@ final class ActivePartition {
     Optional.ofNullable(referenceScanner)
         .map(ReferenceScanner::getResult)
         .ifPresent(builder::setReferences);
+    backupSource.createReport().ifPresent(builder::setBackup);
+    restoreTarget.createReport().ifPresent(builder::setRestore);
     outgoingMoves.forEach(move -> builder.addMoves(handoffSource.createReport(move)));
     incomingMoves.forEach(move -> builder.addMoves(handoffTarget.createReport(move)));
     GroupReport report = builder.build();

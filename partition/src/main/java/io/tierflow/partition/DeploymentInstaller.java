@@ -6,7 +6,7 @@ import io.tierflow.engine.api.InstallationException;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.partition.command.Command;
 import io.tierflow.partition.command.PartitionState;
-import io.tierflow.partition.host.InstallationBudget;
+import io.tierflow.partition.host.ByteBudget;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
@@ -32,7 +32,7 @@ final class DeploymentInstaller {
   private final Runnable onProgress;
 
   /** Those of the installation in progress, and of finished ones that the store lacks. */
-  private final ArrayDeque<InstallationBudget.Reservation> reservations = new ArrayDeque<>();
+  private final ArrayDeque<ByteBudget.Reservation> reservations = new ArrayDeque<>();
 
   private boolean isInstalling;
   private long earliestRetryMillis;
@@ -72,7 +72,7 @@ final class DeploymentInstaller {
   }
 
   void close() {
-    List.copyOf(reservations).reversed().forEach(InstallationBudget.Reservation::close);
+    List.copyOf(reservations).reversed().forEach(ByteBudget.Reservation::close);
     reservations.clear();
   }
 

@@ -11,7 +11,33 @@ public final class Keys {
   /** Lower values are reserved for the control group's deployment and definition keys. */
   public static final long FIRST_COUNTER = 1L << 28;
 
+  /** The start of 2024, from which the keys after a restore count. */
+  public static final long RESTORE_EPOCH_MILLIS = 1_704_067_200_000L;
+
+  /** A restore after this time, in 2054, would leave less than a tenth of the counters. */
+  public static final long MAX_RESTORE_MILLIS = RESTORE_EPOCH_MILLIS + 960_000_000_000L;
+
   private Keys() {}
+
+  /**
+   * Returns the least counter after a restore at {@code timeMillis}. It grows by 2^19 a second,
+   * which is faster than a partition's, so it exceeds the keys that the backup lacks and those of
+   * every earlier restore. See journal/backup.md.
+   */
+  public static long getRestoredCounter(long timeMillis) {
+    return (Math.max(0, timeMillis - RESTORE_EPOCH_MILLIS) << 16) / 125;
+  }
+
+  /**
+   * Like {@link #getRestoredCounter}, for the control group's keys, at 2^11 a second. Their
+   * counters stay below {@link #FIRST_COUNTER}, so the high bits of the time take the position of
+   * the slot.
+   */
+  public static long getRestoredDefinitionKey(long timeMillis) {
+    long count = getRestoredCounter(timeMillis) >> 8;
+    long countPerSlot = FIRST_COUNTER / 2;
+    return createKey((int) (count / countPerSlot), count % countPerSlot);
+  }
 
   public static long createKey(int slot, long counter) {
     return (long) slot << COUNTER_BITS | counter;

@@ -3,6 +3,9 @@ package io.tierflow.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierflow.protocol.schema.SlotRange;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** The fixed set of slots to which all workflow state belongs. */
@@ -23,6 +26,17 @@ public final class Slots {
   /** Returns the slots from {@code start} inclusive to {@code end} exclusive. */
   public static SlotRange createRange(int start, int end) {
     return SlotRange.newBuilder().setStart(start).setEnd(end).build();
+  }
+
+  /** Returns the runs of consecutive {@code slots}, in order. */
+  public static List<SlotRange> listRanges(BitSet slots) {
+    List<SlotRange> ranges = new ArrayList<>();
+    for (int start = slots.nextSetBit(0); start >= 0; ) {
+      int end = slots.nextClearBit(start);
+      ranges.add(createRange(start, end));
+      start = slots.nextSetBit(end);
+    }
+    return ranges;
   }
 
   public static boolean containsSlot(SlotRange range, int slot) {

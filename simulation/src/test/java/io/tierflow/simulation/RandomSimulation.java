@@ -59,27 +59,12 @@ final class RandomSimulation {
       UnaryOperator<ClusterSettings> overrideSettings) {
     scheduler = new Scheduler(seed);
     random = scheduler.getRandom().split();
-    faultTypes =
-        selectSubset(FaultType.values(), random.nextDouble(random.nextBoolean() ? 0.15 : 0.5));
-    faultTypes.addAll(requiredFaultTypes);
-    if (faultTypes.contains(FaultType.TIME_LEAP)) {
-      // A duplicate that arrives after the request retention is beyond every guarantee.
-      faultTypes.removeIf(FaultType.DUPLICATION::equals);
-      // A step that lasts through a leap is rightly followed.
-      faultTypes.removeIf(FaultType.START_AHEAD::equals);
-    }
-    if (!Collections.disjoint(faultTypes, DISK_LOSSES)) {
-      // A voter that the command has bypassed no longer protects against the loss of a disk.
-      faultTypes.removeIf(FaultType.FALSE_CONTINUATION::equals);
-    }
-    caseTypes = selectSubset(candidateCaseTypes, 0.5);
+    faultTypes = selectFaultTypes(random, requiredFaultTypes);
+    caseTypes = selectSubset(random, candidateCaseTypes, 0.5);
     cluster =
         new SimulatedCluster(
             scheduler, overrideSettings.apply(ClusterSettings.createRandom(random)));
-    workload =
-        new Workload(
-            cluster,
-            Collections.disjoint(faultTypes, List.of(FaultType.CLOCK_SKEW, FaultType.TIME_LEAP)));
+    workload = new Workload(cluster, areClocksCorrect(faultTypes));
     faults = new FaultInjector(cluster);
     cluster.addObserver(
         new ClusterObserver() {
@@ -175,7 +160,30 @@ final class RandomSimulation {
         resized);
   }
 
-  private <T> List<T> selectSubset(T[] values, double probability) {
+  static List<FaultType> selectFaultTypes(
+      RandomGenerator random, List<FaultType> requiredFaultTypes) {
+    List<FaultType> faultTypes =
+        selectSubset(
+            random, FaultType.values(), random.nextDouble(random.nextBoolean() ? 0.15 : 0.5));
+    faultTypes.addAll(requiredFaultTypes);
+    if (faultTypes.contains(FaultType.TIME_LEAP)) {
+      // A duplicate that arrives after the request retention is beyond every guarantee.
+      faultTypes.removeIf(FaultType.DUPLICATION::equals);
+      // A step that lasts through a leap is rightly followed.
+      faultTypes.removeIf(FaultType.START_AHEAD::equals);
+    }
+    if (!Collections.disjoint(faultTypes, DISK_LOSSES)) {
+      // A voter that the command has bypassed no longer protects against the loss of a disk.
+      faultTypes.removeIf(FaultType.FALSE_CONTINUATION::equals);
+    }
+    return faultTypes;
+  }
+
+  static boolean areClocksCorrect(List<FaultType> faultTypes) {
+    return Collections.disjoint(faultTypes, List.of(FaultType.CLOCK_SKEW, FaultType.TIME_LEAP));
+  }
+
+  private static <T> List<T> selectSubset(RandomGenerator random, T[] values, double probability) {
     List<T> subset = new ArrayList<>(List.of(values[random.nextInt(values.length)]));
     Stream.of(values).filter(_ -> random.nextDouble() < probability).forEach(subset::add);
     return subset;

@@ -244,6 +244,10 @@ class ReclamationTest {
     restartCluster(scenario);
 
     assertThat(scenario.readRegister(owner, instanceKey)).isEqualTo(1);
+
+    BackupScenario backups = new BackupScenario(scenario);
+    backups.restoreInto(ClusterSettings.createDefault(3, 2), backups.createBackup());
+    assertThat(BackupCutTest.readValue(backups, instanceKey)).isEqualTo(1);
   }
 
   /** Returns the definition key. */

@@ -13,9 +13,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Each object is a file. The file system must support hard links, and may be shared by nodes. */
@@ -23,7 +26,7 @@ public final class DirectoryStore implements ObjectStore {
   private final Path root;
 
   /**
-   * {@code root} must exist at each call, so that a missing mount is not taken for an empty store.
+   * All other calls than {@link #createRoot} need {@code root}: a missing mount is no empty store.
    */
   public DirectoryStore(Path root) {
     this.root = root.toAbsolutePath().normalize();
@@ -109,6 +112,27 @@ public final class DirectoryStore implements ObjectStore {
     Path file = resolveName(name);
     if (Files.deleteIfExists(file)) {
       syncDirectories(file);
+    }
+  }
+
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    Path path = resolveName(directory);
+    if (Files.exists(path)) {
+      try (Stream<Path> files = Files.walk(path)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.deleteIfExists(file);
+        }
+      }
+      syncDirectories(path);
+    }
+  }
+
+  @Override
+  public void createRoot() throws IOException {
+    if (!Files.isDirectory(root)) {
+      Files.createDirectories(root);
+      syncPath(Objects.requireNonNull(root.getParent()));
     }
   }
 

@@ -31,6 +31,16 @@ public interface ObjectStore extends AutoCloseable {
   /** Does nothing if the object does not exist. */
   void deleteObject(String name) throws IOException;
 
+  /** Deletes all objects below {@code directory}, and what interrupted writes have left there. */
+  default void deleteDirectory(String directory) throws IOException {
+    for (String name : listObjects(directory)) {
+      deleteObject(name);
+    }
+  }
+
+  /** Prepares the store for its first write. */
+  default void createRoot() throws IOException {}
+
   /** Returns the path or URL by which an operator finds the object. */
   String getLocation(String name);
 

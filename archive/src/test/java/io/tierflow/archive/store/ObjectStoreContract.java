@@ -61,6 +61,10 @@ abstract class ObjectStoreContract {
     store.putObject("ab/c", new byte[1]);
 
     assertThat(store.listObjects("a")).isEqualTo(names);
+    store.deleteDirectory("a/1");
+    store.deleteDirectory("absent");
+    assertThat(store.listObjects("a"))
+        .isEqualTo(names.stream().filter(name -> !name.startsWith("a/1/")).toList());
   }
 
   @Test

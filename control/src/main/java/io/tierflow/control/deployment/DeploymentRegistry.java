@@ -138,10 +138,10 @@ public final class DeploymentRegistry {
         definition.setVersion(lastVersion + 1).setKey(++key);
       }
     }
-    if (key >= Keys.FIRST_COUNTER) {
+    if (Keys.getCounter(key) >= Keys.FIRST_COUNTER) {
       throw new RefusalException(
           "deployments have used %d keys; the limit is %d"
-              .formatted(lastKey, Keys.FIRST_COUNTER - 1));
+              .formatted(Keys.getCounter(lastKey), Keys.FIRST_COUNTER - 1));
     }
     Deployment deployment = builder.build();
     Deployment summary = Deployments.createSummary(deployment);
@@ -180,6 +180,16 @@ public final class DeploymentRegistry {
           .setRestoredSequence(restored.getDeployment().getSequence());
     }
     return deletion.build();
+  }
+
+  /** Appends the next entry of a backup, with its keys and versions. */
+  public void importEntry(Deployment entry) {
+    indexEntry(Deployments.createSummary(entry));
+    unstoredEntries.add(entry);
+  }
+
+  public void skipKeysUpTo(long key) {
+    lastKey = Math.max(lastKey, key);
   }
 
   public DeletedResources getDeletedResources() {

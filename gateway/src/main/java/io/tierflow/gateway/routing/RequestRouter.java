@@ -14,6 +14,7 @@ import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -41,6 +42,7 @@ public final class RequestRouter {
   private final CoreContext context;
   private final long startNanos;
   private final Consumer<PartitionChannel> linkListener;
+  private boolean isRestoring;
   private BitSet droppedGroupIds = new BitSet();
   private final RoutingTable routingTable = new RoutingTable();
   private final Map<Integer, PartitionChannel> channels = new TreeMap<>();
@@ -121,9 +123,10 @@ public final class RequestRouter {
     if (call.sizeBytes < LargeCallQueue.MIN_CALL_BYTES) {
       largeCalls.recordSmallCall(call.submittedNanos);
     }
-    if (isJoinOverdue()) {
+    if (isRestoring || isJoinOverdue()) {
       context.unavailableCallCount++;
-      context.deferCallback(() -> callback.accept(NOT_JOINED));
+      CallResult refusal = isRestoring ? RoutingFailures.RESTORING : NOT_JOINED;
+      context.deferCallback(() -> callback.accept(refusal));
     } else if (call.channel.link.isUnreachable()) {
       context.unavailableCallCount++;
       context.deferCallback(() -> callback.accept(UNREACHABLE));
@@ -219,6 +222,7 @@ public final class RequestRouter {
   public void mergeMetadata(Metadata metadata) {
     boolean hasChanged = routingTable.mergeMetadata(metadata);
     droppedGroupIds = DroppedGroups.findIds(metadata);
+    isRestoring = Restores.isPausing(metadata.getRestore());
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() != RoutingTable.UNKNOWN_PARTITION) {
         mergeGroup(group);

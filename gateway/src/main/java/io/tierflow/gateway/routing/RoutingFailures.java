@@ -33,6 +33,11 @@ public final class RoutingFailures {
   public static final CallResult NOT_JOINED =
       CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
 
+  static final CallResult RESTORING =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "The cluster is being restored, and serves after 'tierflow restore finish'");
+
   static final CallResult UNREACHABLE =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,

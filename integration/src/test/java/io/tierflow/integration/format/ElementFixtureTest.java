@@ -75,8 +75,7 @@ class ElementFixtureTest {
     }
   }
 
-  private static FixtureCase createCase(
-      FixtureNode node, String location, ElementFixtures fixture) {
+  static FixtureCase createCase(FixtureNode node, String location, ElementFixtures fixture) {
     return new FixtureCase(node, location + "-" + fixture.name().toLowerCase(Locale.ROOT));
   }
 

@@ -11,18 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A committed copy of the {@code disk} sub-directory that an earlier build wrote. */
-public record FixtureArchive(Path file) {
+/** A committed copy of a sub-directory that an earlier build wrote. */
+public record FixtureArchive(Path file, String directoryName) {
   private static final long MAX_ARCHIVE_BYTES = 600_000;
 
   public FixtureArchive(String name) {
-    this(Path.of(System.getProperty("tierflow.home"), "integration/src/test/fixtures", name));
+    this(name, "disk");
+  }
+
+  FixtureArchive(String name, String directoryName) {
+    this(
+        Path.of(System.getProperty("tierflow.home"), "integration/src/test/fixtures", name),
+        directoryName);
   }
 
   void writeArchive(Path dataDirectory) throws IOException {
     Files.deleteIfExists(file);
     try (FileSystem archive = FileSystems.newFileSystem(file, Map.of("create", true))) {
-      copyFiles(dataDirectory.resolve("disk"), archive.getPath("/disk"));
+      copyFiles(dataDirectory.resolve(directoryName), archive.getPath("/", directoryName));
     }
     assertThat(Files.size(file)).isLessThan(MAX_ARCHIVE_BYTES);
   }
@@ -30,7 +36,7 @@ public record FixtureArchive(Path file) {
   public void extractArchive(Path dataDirectory) throws IOException {
     assertThat(file).exists();
     try (FileSystem archive = FileSystems.newFileSystem(file)) {
-      copyFiles(archive.getPath("/disk"), dataDirectory.resolve("disk"));
+      copyFiles(archive.getPath("/", directoryName), dataDirectory.resolve(directoryName));
     }
   }
 

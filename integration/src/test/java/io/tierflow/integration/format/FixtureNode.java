@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A single node process whose wall clock starts at a given time. Closing kills it. */
 public final class FixtureNode implements AutoCloseable {
@@ -29,6 +30,7 @@ public final class FixtureNode implements AutoCloseable {
   private final ChildProcess child;
   private final URI restAddress;
   private final String[] confirmation;
+  private final String addressOption;
 
   public FixtureNode(Path dataDirectory, Instant startTime) throws IOException {
     this(dataDirectory, startTime, System.getProperty("java.class.path"));
@@ -36,6 +38,7 @@ public final class FixtureNode implements AutoCloseable {
 
   FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
     int grpcPort = TestCluster.findFreeBasePort();
+    addressOption = "--address=127.0.0.1:" + grpcPort;
     restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
     confirmation =
         new String[] {
@@ -99,6 +102,14 @@ public final class FixtureNode implements AutoCloseable {
             return false;
           }
         });
+  }
+
+  /** Requires that the command succeeds. */
+  void runCommand(String... arguments) {
+    TestCluster.CommandResult result =
+        TestCluster.runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of(addressOption)).toArray(String[]::new));
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }
 
   /** Returns the key of the instance. */

@@ -1,5 +1,6 @@
 package io.tierflow.node.core;
 
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.ControlDisk;
 import io.tierflow.control.ControlPlane;
@@ -249,6 +250,12 @@ public final class NodeCore implements Network.Listener {
   /** {@code listener} runs when this node is about to get leaderships or another node's clients. */
   public void setSurgeListener(Runnable listener) {
     surgeListener = listener;
+  }
+
+  /** Call before {@link #start}. */
+  public void setArchiveAccess(ArchiveAccess archives) {
+    control.setArchiveAccess(archives);
+    replicaLoops.getLoops().forEach(loop -> loop.getPartitions().setArchiveAccess(archives));
   }
 
   public void setDamageSource(Supplier<List<String>> source) {

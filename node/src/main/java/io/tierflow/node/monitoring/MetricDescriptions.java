@@ -52,6 +52,11 @@ final class MetricDescriptions implements MeterFilter {
           entry("delay.seconds", "Average delay of this node's links, event loops and log"),
           entry("zone.dependent.groups", "Groups that have no majority outside of one zone"),
           entry("ready", "1 if /health/ready answers 200"),
+          entry(
+              "backup.restorable.timestamp.seconds",
+              "Unix time of the state in the newest completed backup, or 0"),
+          entry("backup.interval.seconds", "Interval of the backup schedule, or 0"),
+          entry("backup.failed", "1 if the last backup that has ended has failed"),
           entry("resize.planned.slots", "Slots that the running resize moves in all"),
           entry("resize.moved.slots", "Slots that the running resize has moved"),
           entry("resize.moved.bytes", "Bytes that the running resize has moved"),

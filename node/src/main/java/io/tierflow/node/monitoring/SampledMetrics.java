@@ -48,6 +48,19 @@ final class SampledMetrics {
                 .flatMap(List::stream)
                 .distinct()
                 .count());
+    addGauge(
+        "backup.restorable.timestamp.seconds",
+        node -> node.metadata().getBackups().getRestorableMillis() / 1e3);
+    addGauge(
+        "backup.interval.seconds",
+        node -> node.metadata().getBackups().getSchedule().getIntervalMillis() / 1e3);
+    addGauge(
+        "backup.failed",
+        node ->
+            node.metadata().getBackups().getEndedList().stream()
+                .limit(1)
+                .filter(backup -> !backup.getFailure().isEmpty())
+                .count());
     addGauge("workers", node -> node.gateway().workerCount());
     addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
     addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());

@@ -66,6 +66,8 @@ public final class PartitionState {
     counters.deploymentPosition = header.getDeploymentPosition();
     counters.eventLog = header.getEventLog();
     counters.referenceScanId = header.getReferenceScanId();
+    counters.restoreId = header.getRestoreId();
+    counters.isRestoring = header.getIsRestoring();
     counters.referencedSealedKeys = header.getReferencedSealedKeysList();
     clock =
         new PartitionClock(

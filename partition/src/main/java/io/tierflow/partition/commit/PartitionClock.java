@@ -15,6 +15,7 @@ import io.tierflow.runtime.WallClock;
 import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -288,6 +289,38 @@ public final class PartitionClock {
     uptimeOffsets.updateOffsets(counters.timeMillis, lastUptimeMillis, session);
   }
 
+  /** Whether the calendar time follows a majority of the voters' clocks. */
+  public boolean isSynchronized() {
+    return isSynchronized;
+  }
+
+  /**
+   * Continues the time of each slot for which {@code sourceOfSlot} returns the header of a backup.
+   * The time since then is a downtime that no uptime has measured, and that the operator's finish
+   * of the restore has confirmed. Requires that {@link #advanceTime} has just returned true.
+   */
+  public void restoreSlots(IntFunction<@Nullable PartitionHeader> sourceOfSlot) {
+    TimeOffsets offsets = counters.timeOffsets;
+    TimeOffset[] restored = new TimeOffset[Slots.COUNT];
+    for (int slot = 0; slot < Slots.COUNT; slot++) {
+      PartitionHeader source = sourceOfSlot.apply(slot);
+      restored[slot] = source == null ? offsets.getOffset(slot) : restoreOffset(slot, source);
+    }
+    setOffsets(slot -> restored[slot]);
+  }
+
+  private TimeOffset restoreOffset(int slot, PartitionHeader source) {
+    TimeOffset offset = new TimeOffsets(source.getTimeOffsetsList()).getOffset(slot);
+    long stepMillis = counters.timeMillis - source.getTimeMillis();
+    boolean isDowntime = stepMillis > 0 && !source.getIsTimeUnconfirmed();
+    long downtimeMillis =
+        source.getUnverifiedDowntime().getTotalMillis() + (isDowntime ? stepMillis : 0);
+    setUnverifiedDowntime(
+        Math.max(counters.unverifiedDowntime.getTotalMillis(), downtimeMillis),
+        counters.timeMillis);
+    return isDowntime ? removeCoveredOffset(offset, stepMillis) : addToOffset(offset, -stepMillis);
+  }
+
   private void moveCalendarBack(long agreedMillis) {
     long stepMillis = counters.timeMillis - agreedMillis;
     LOG.warn(
@@ -378,12 +411,13 @@ public final class PartitionClock {
       setUnverifiedDowntime(counters.unverifiedDowntime.getTotalMillis() + stepMillis, endMillis);
     }
     TimeOffsets offsets = counters.timeOffsets;
-    setOffsets(slot -> {
-      TimeOffset offset = offsets.getOffset(slot);
-      return offset.getMillis() <= stepMillis + TOLERANCE_MILLIS
-          ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
-          : offset;
-    });
+    setOffsets(slot -> removeCoveredOffset(offsets.getOffset(slot), stepMillis));
+  }
+
+  private TimeOffset removeCoveredOffset(TimeOffset offset, long stepMillis) {
+    return offset.getMillis() <= stepMillis + TOLERANCE_MILLIS
+        ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
+        : offset;
   }
 
   private void mergeUnverifiedDowntime(UnverifiedDowntime source) {

@@ -35,6 +35,9 @@ public final class PartitionCounters {
   public boolean retainsDefinitions;
   public EventLogHeader eventLog = EventLogHeader.getDefaultInstance();
 
+  public long restoreId;
+  public boolean isRestoring;
+
   /**
    * Every entry carries the header as of its proposal, so no record commits before the level that
    * permitted it, or with a lower checkpoint than its cause.
@@ -87,6 +90,8 @@ public final class PartitionCounters {
         .setReferenceScanId(referenceScanId)
         .addAllReferencedSealedKeys(referencedSealedKeys)
         .setRetainsDefinitions(retainsDefinitions)
+        .setRestoreId(restoreId)
+        .setIsRestoring(isRestoring)
         .setFeatureLevel(causalContext.getFeatureLevel())
         .setCheckpoint(causalContext.getCheckpoint())
         .build();

@@ -9,7 +9,6 @@ import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -92,13 +91,7 @@ public final class SlotDirectory {
   }
 
   public List<SlotRange> getServingRanges() {
-    List<SlotRange> ranges = new ArrayList<>();
-    for (int start = servingSlots.nextSetBit(0); start >= 0; ) {
-      int end = servingSlots.nextClearBit(start);
-      ranges.add(Slots.createRange(start, end));
-      start = servingSlots.nextSetBit(end);
-    }
-    return ranges;
+    return Slots.listRanges(servingSlots);
   }
 
   /** Returns the run of slots from {@code slot} on that have its owner and epoch. */
@@ -157,6 +150,10 @@ public final class SlotDirectory {
 
   public void startServing(SlotRange slots) {
     servingSlots.set(slots.getStart(), slots.getEnd());
+  }
+
+  public void stopServing(SlotRange slots) {
+    servingSlots.clear(slots.getStart(), slots.getEnd());
   }
 
   public SlotDirectoryRecord.@Nullable Incoming getIncoming(long moveEpoch) {

@@ -1,9 +1,11 @@
 package io.tierflow.partition.host;
 
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.partition.index.IndexTracker;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -36,7 +38,12 @@ public final class PartitionEnvironment {
   public final LoadBudget loadBudget = new LoadBudget();
   public final CopyThrottle copyThrottle = new CopyThrottle();
 
-  public final InstallationBudget installationBudget = new InstallationBudget();
+  /** All partitions install each deployment, so they would otherwise hold one copy each. */
+  public final ByteBudget installationBudget = new ByteBudget(Limits.MAX_PAYLOAD_BYTES);
+
+  /** For the objects of a backup's bases, and those that a restore has not applied yet. */
+  public final ByteBudget archiveBudget = new ByteBudget(16 << 20);
+
   public final IndexTracker indexTracker;
 
   /** Scans of indexes must not take all cores from the waiting requests. */
@@ -57,6 +64,11 @@ public final class PartitionEnvironment {
 
   /** The uncompressed size of all proposed entries that are not yet applied. */
   public long unappliedBytes;
+
+  public ArchiveAccess archives = ArchiveAccess.NONE;
+
+  /** The size of the committed mutations that wait for their upload into a backup. */
+  public long backupBacklogBytes;
 
   private final BitSet partitionsWithFullReplica = new BitSet();
   private Set<Integer> nearlyFullNodeIds = Set.of();

@@ -10,6 +10,11 @@ package io.tierflow.partition.host;
  */
 public record PartitionSettings(long cacheBytes, int maxQueuedCommands, int handoffChunkBytes) {
 
+  /** Returns the size at which an object of a backup ends. */
+  public int getBackupObjectBytes() {
+    return 16 * handoffChunkBytes;
+  }
+
   public static PartitionSettings createDefault() {
     return new PartitionSettings(1 << 20, 40_000, 128 << 10);
   }

@@ -165,6 +165,7 @@ public final class Machine {
             PROCESS_CACHE,
             new EngineEvents());
     EventLoop loop = context.loop();
+    core.setArchiveAccess(cluster.getArchive().createAccess(started));
     loop.execute(core::start);
     SimulatedStateStorage state = disk.getState();
     loop.execute(

@@ -51,6 +51,7 @@ public final class SimulatedCluster {
   private final List<Machine> machines = new ArrayList<>();
   private final List<ClusterObserver> observers = new CopyOnWriteArrayList<>();
   private final Map<Integer, Metadata> observedMetadataByNodeId = new HashMap<>();
+  private SimulatedArchive archive;
   private Metadata newestMetadata = Metadata.getDefaultInstance();
   private int brokenNodeId = -1;
   private int ignoredNodeId = -1;
@@ -63,6 +64,7 @@ public final class SimulatedCluster {
     this.scheduler = scheduler;
     timeInvariant = new PartitionTimeInvariant(scheduler);
     this.settings = settings;
+    archive = new SimulatedArchive(scheduler);
     random = scheduler.getRandom().split();
     network = new SimulatedNetwork(scheduler);
     network.setAddressRequired(true);
@@ -96,6 +98,15 @@ public final class SimulatedCluster {
 
   public ClusterSettings getSettings() {
     return settings;
+  }
+
+  public SimulatedArchive getArchive() {
+    return archive;
+  }
+
+  /** Call before the machines start. */
+  public void setArchive(SimulatedArchive sharedArchive) {
+    archive = sharedArchive;
   }
 
   public SimulatedNetwork getNetwork() {

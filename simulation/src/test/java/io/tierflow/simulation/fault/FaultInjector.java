@@ -71,6 +71,9 @@ public final class FaultInjector {
 
   /** Undoes all faults, and starts all machines. Damaged disks stay as they are. */
   public void healFaults() {
+    if (stopped) {
+      return;
+    }
     LOG.info("All faults end");
     stopped = true;
     List.copyOf(pendingUndos).forEach(this::runUndo);

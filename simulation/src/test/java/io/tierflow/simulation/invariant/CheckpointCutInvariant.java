@@ -10,6 +10,8 @@ import io.tierflow.simulation.cluster.RunningNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +20,16 @@ import org.jspecify.annotations.Nullable;
  * {@link CausalOrderInvariant} checks the effects of clients' calls.
  */
 public final class CheckpointCutInvariant implements ClusterObserver {
-  private record Position(int partitionId, long checkpoint) {}
 
   private final Map<Long, Metadata> metadataByIndex = new HashMap<>();
 
   /** The last version of each checkpoint whose cut is not checked yet. */
-  private final Map<Long, Metadata> uncheckedMetadataByCheckpoint = new HashMap<>();
+  private final NavigableMap<Long, Metadata> uncheckedMetadataByCheckpoint = new TreeMap<>();
 
-  private final Map<Position, PartitionRecords> recordsByPosition = new HashMap<>();
+  /** By partition, the records before the first entry of each checkpoint. */
+  private final Map<Integer, NavigableMap<Long, PartitionRecords>> historyByPartition =
+      new HashMap<>();
+
   private int checkedCutCount;
 
   public int getCheckedCutCount() {
@@ -52,10 +56,12 @@ public final class CheckpointCutInvariant implements ClusterObserver {
       PartitionRecords nextRecords = records.applyEntry(entry);
       long nextCheckpoint = nextRecords.parseHeader().getCheckpoint();
       requireNotLower(groupId, checkpoint, nextCheckpoint);
-      for (; checkpoint < nextCheckpoint; checkpoint++) {
-        recordsByPosition.put(new Position(groupId, checkpoint), records);
-        checkCutIfComplete(checkpoint);
+      if (checkpoint < nextCheckpoint) {
+        getHistory(groupId).put(nextCheckpoint, records);
+        List.copyOf(uncheckedMetadataByCheckpoint.subMap(checkpoint, nextCheckpoint).keySet())
+            .forEach(this::checkCutIfComplete);
       }
+      checkpoint = nextCheckpoint;
       records = nextRecords;
     }
   }
@@ -79,17 +85,21 @@ public final class CheckpointCutInvariant implements ClusterObserver {
     Map<Integer, PartitionRecords> recordsByPartition = new HashMap<>();
     for (Group group : metadata.getGroupsList()) {
       if (Groups.isLivePartition(group)) {
-        PartitionRecords records =
-            recordsByPosition.get(new Position(group.getGroupId(), checkpoint));
-        if (records == null) {
+        Map.Entry<Long, PartitionRecords> end =
+            getHistory(group.getGroupId()).higherEntry(checkpoint);
+        if (end == null) {
           return;
         }
-        recordsByPartition.put(group.getGroupId(), records);
+        recordsByPartition.put(group.getGroupId(), end.getValue());
       }
     }
     uncheckedMetadataByCheckpoint.remove(checkpoint);
     new CheckpointCut(metadata, recordsByPartition).verifyConsistency();
     checkedCutCount++;
+  }
+
+  private NavigableMap<Long, PartitionRecords> getHistory(int partitionId) {
+    return historyByPartition.computeIfAbsent(partitionId, _ -> new TreeMap<>());
   }
 
   private static void requireNotLower(int groupId, long checkpoint, long nextCheckpoint) {

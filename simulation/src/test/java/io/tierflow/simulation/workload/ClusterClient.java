@@ -13,6 +13,7 @@ import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,15 +30,30 @@ public final class ClusterClient {
     void start(RunningNode node, long timeoutMillis, Consumer<T> callback);
   }
 
-  private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private SimulatedCluster cluster;
+  private BooleanSupplier withholdsResults = () -> false;
   private int pendingStepCount;
 
   public ClusterClient(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
+  }
+
+  /** Calls still run meanwhile, but their outcomes are unknown, and workers get no job. */
+  public void withholdResultsWhile(BooleanSupplier condition) {
+    withholdsResults = condition;
+  }
+
+  boolean isWithholdingResults() {
+    return withholdsResults.getAsBoolean();
+  }
+
+  void moveToCluster(SimulatedCluster restored) {
+    cluster = restored;
+    withholdsResults = () -> false;
   }
 
   /** Returns whether the command certainly was not executed. */
@@ -54,7 +70,7 @@ public final class ClusterClient {
 
   public void sendOnce(
       Request.Builder request, @Nullable String idempotencyKey, Consumer<CallResult> callback) {
-    sendOnce(cluster::pickRunningNode, request, idempotencyKey, callback);
+    sendOnce(this::pickGateway, request, idempotencyKey, callback);
   }
 
   /** {@code gateways} returns a running node, or null to be asked again later. */
@@ -98,7 +114,7 @@ public final class ClusterClient {
 
   public void sendControlOnce(ControlRequest request, Consumer<ControlResponse> callback) {
     callGateway(
-        cluster::pickRunningNode,
+        this::pickGateway,
         (node, timeoutMillis, onResult) ->
             node.core().getControlPlane().submitRequest(request, timeoutMillis, onResult),
         ControlResponse.newBuilder().setStatus(ControlResponse.Status.TIMEOUT).build(),
@@ -114,6 +130,10 @@ public final class ClusterClient {
             default -> retryLater(() -> sendControlUntilAnswered(request, callback));
           }
         });
+  }
+
+  private @Nullable RunningNode pickGateway() {
+    return cluster.pickRunningNode();
   }
 
   void retryLater(Runnable retry) {
@@ -171,7 +191,8 @@ public final class ClusterClient {
         result -> {
           if (!ended.getAndSet(true)) {
             pendingStepCount--;
-            runLater(CLIENT_LATENCY.sampleNanos(random), () -> callback.accept(result));
+            T received = isWithholdingResults() ? unknownResult : result;
+            runLater(CLIENT_LATENCY.sampleNanos(random), () -> callback.accept(received));
           }
         };
     scheduler.schedule(

@@ -79,6 +79,9 @@ final class SimulatedWorker {
   }
 
   private void handleJob(LeasedJob job) {
+    if (workload.getClient().isWithholdingResults()) {
+      return;
+    }
     long jobKey = job.getLease().getJobKey();
     workload.getJobHistory().recordDelivery(job.getLease(), profile.jobTimeoutMillis());
     LOG.debug(

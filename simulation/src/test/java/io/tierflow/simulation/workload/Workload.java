@@ -62,7 +62,6 @@ public final class Workload {
           "timers",
           "register");
 
-  private final SimulatedCluster cluster;
   private final ClusterClient client;
   private final RandomGenerator random;
   private final boolean clocksCorrect;
@@ -71,6 +70,7 @@ public final class Workload {
   private final Map<Long, String> caseIdByInstanceKey = new HashMap<>();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private EventLoop.@Nullable Timer nextArrival;
+  private SimulatedCluster cluster;
   private boolean deployed;
   private boolean isRelocationEnabled = true;
 
@@ -119,6 +119,12 @@ public final class Workload {
         workers.getLast().reconnect();
       }
     }
+  }
+
+  /** Continues all cases and workers in a cluster that was restored from the current one. */
+  public void moveToCluster(SimulatedCluster restored) {
+    cluster = restored;
+    client.moveToCluster(restored);
   }
 
   public void reconnectWorkers() {

@@ -1,15 +1,11 @@
 package io.tierflow.partition.host;
 
-import io.tierflow.protocol.Limits;
 import java.util.ArrayDeque;
 
 /**
- * Bounds the deployment contents that the partitions of one event loop hold at a time. All of them
- * install each deployment, so they would otherwise hold one copy each. Requests are served in
- * order.
+ * Bounds the memory that the partitions of one event loop hold for one purpose, in request order.
  */
-public final class InstallationBudget {
-  private static final long MAX_BYTES = Limits.MAX_PAYLOAD_BYTES;
+public final class ByteBudget {
 
   /** A share of the budget, which is waiting, granted or closed. */
   public final class Reservation {
@@ -34,18 +30,23 @@ public final class InstallationBudget {
   }
 
   private final ArrayDeque<Reservation> waiting = new ArrayDeque<>();
+  private final long maxBytes;
   private long grantedBytes;
+
+  ByteBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /** {@code onGranted} can run before this returns. */
   public Reservation reserveBytes(long sizeBytes, Runnable onGranted) {
-    Reservation reservation = new Reservation(Math.min(sizeBytes, MAX_BYTES), onGranted);
+    Reservation reservation = new Reservation(Math.min(sizeBytes, maxBytes), onGranted);
     waiting.add(reservation);
     grantReservations();
     return reservation;
   }
 
   private void grantReservations() {
-    while (!waiting.isEmpty() && grantedBytes + waiting.getFirst().sizeBytes <= MAX_BYTES) {
+    while (!waiting.isEmpty() && grantedBytes + waiting.getFirst().sizeBytes <= maxBytes) {
       Reservation reservation = waiting.remove();
       reservation.isGranted = true;
       grantedBytes += reservation.sizeBytes;

@@ -1,0 +1,111 @@
+package io.tierflow.archive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tierflow.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Calls one store on behalf of an event loop, to which it is confined. No failure of the store
+ * stops the node, and no callback runs after {@link #close}.
+ */
+public final class ArchiveClient {
+  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** Blocking work, which must be safe to repeat. */
+  public interface Call<T> {
+    T run(BackupRepository repository) throws IOException;
+  }
+
+  /** A {@link Call} without a result. */
+  public interface Action {
+    void run(BackupRepository repository) throws IOException;
+  }
+
+  private final EventLoop loop;
+  private final Executor pool;
+  private final Supplier<BackupRepository> repositories;
+  private final Map<Call<?>, String> failureByCall = new LinkedHashMap<>();
+  private volatile boolean isClosed;
+
+  ArchiveClient(EventLoop loop, Executor pool, Supplier<BackupRepository> repositories) {
+    this.loop = loop;
+    this.pool = pool;
+    this.repositories = repositories;
+  }
+
+  public static Call<Boolean> toCall(Action action) {
+    return repository -> {
+      action.run(repository);
+      return true;
+    };
+  }
+
+  /** The message of a file system's exception is often only the path. */
+  public static String describeFailure(Exception failure) {
+    return failure instanceof FileSystemException || failure.getMessage() == null
+        ? failure.toString()
+        : failure.getMessage();
+  }
+
+  public <T> void callOnce(Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
+    pool.execute(() -> {
+      if (!isClosed) {
+        Runnable continuation = runCall(call, onSuccess, onFailure);
+        loop.execute(() -> runUnlessClosed(continuation));
+      }
+    });
+  }
+
+  /** {@link #getFailure} tells why it takes long. */
+  public <T> void callUntilSuccess(Call<T> call, Consumer<T> onSuccess) {
+    callOnce(
+        call,
+        result -> {
+          failureByCall.remove(call);
+          onSuccess.accept(result);
+        },
+        failure -> {
+          failureByCall.put(call, failure);
+          runLater(RETRY_DELAY_NANOS, () -> callUntilSuccess(call, onSuccess));
+        });
+  }
+
+  public void runLater(long delayNanos, Runnable task) {
+    loop.schedule(delayNanos, () -> runUnlessClosed(task));
+  }
+
+  /** Returns the last failure of a call that is being repeated, or the empty string. */
+  public String getFailure() {
+    return failureByCall.values().stream().findFirst().orElse("");
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  private <T> Runnable runCall(Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
+    try {
+      T result = call.run(repositories.get());
+      return () -> onSuccess.accept(result);
+    } catch (IOException | RuntimeException failure) {
+      return () -> onFailure.accept(describeFailure(failure));
+    }
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!isClosed) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.tierflow.archive;
+
+import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.PartitionBackup;
+import io.tierflow.archive.schema.StoredObject;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Totals of a manifest. */
+public final class Manifests {
+  private Manifests() {}
+
+  public static List<StoredObject> listObjects(BackupManifest manifest) {
+    List<StoredObject> objects = new ArrayList<>(manifest.getDeploymentsList());
+    for (PartitionBackup partition : manifest.getPartitionsList()) {
+      objects.addAll(partition.getDefinitionsList());
+      objects.addAll(partition.getBaseList());
+      objects.addAll(partition.getLogList());
+    }
+    return objects;
+  }
+
+  public static long sumSizeBytes(BackupManifest manifest) {
+    return listObjects(manifest).stream().mapToLong(StoredObject::getSizeBytes).sum();
+  }
+
+  /** Returns about the space that one replica of all slots takes. */
+  public static long sumStateBytes(BackupManifest manifest) {
+    return manifest.getPartitionsList().stream()
+        .flatMap(partition -> partition.getBaseList().stream())
+        .mapToLong(StoredObject::getContentBytes)
+        .sum();
+  }
+
+  public static int countDeployments(BackupManifest manifest) {
+    List<StoredObject> objects = manifest.getDeploymentsList();
+    return objects.isEmpty() ? 0 : objects.getLast().getEnd() - 1;
+  }
+}

@@ -1,0 +1,160 @@
+package io.tierflow.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.protobuf.Empty;
+import io.tierflow.loadtest.load.LoadRun;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ControlOperation;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.Restore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description =
+        "Loads a backup into a new cluster of any size, which serves nothing until 'restore finish'.")
+@SuppressWarnings("NullAway.Init") // picocli injects the spec.
+final class RestoreCommand implements Callable<Integer> {
+  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(60);
+
+  @Spec CommandSpec command;
+
+  @Option(
+      names = "--from",
+      paramLabel = LocationConverter.LABEL,
+      converter = LocationConverter.class,
+      description = LocationConverter.DESCRIPTION)
+  @Nullable String location;
+
+  @Option(names = "--backup", paramLabel = "ID", description = "Default: the newest one.")
+  String backupId = "";
+
+  @Option(names = "--wait", description = "Show progress until the backup is loaded or refused.")
+  boolean waits;
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean printsJson;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (location == null) {
+      throw new ParameterException(command.commandLine(), "Missing --from, or 'finish'");
+    }
+    try (AdminClient client = connection.openClient()) {
+      long metadataIndex =
+          client
+              .submitOperation(
+                  ControlRequest.newBuilder()
+                      .setStartRestore(
+                          ControlRequest.StartRestore.newBuilder()
+                              .setLocation(location)
+                              .setBackupId(backupId)))
+              .getMetadataIndex();
+      // The manifest is read at once, so most refusals need no --wait.
+      Set<Restore.Phase> awaitedPhases =
+          waits
+              ? EnumSet.range(Restore.Phase.LOADED, Restore.Phase.REFUSED)
+              : EnumSet.range(Restore.Phase.CHECKING, Restore.Phase.REFUSED);
+      ClusterView view =
+          Operations.awaitView(
+              client,
+              operation -> operation.getKind() == ControlOperation.Kind.RESTORE,
+              current ->
+                  current.getMetadata().getIndex() >= metadataIndex
+                      && awaitedPhases.contains(current.getMetadata().getRestore().getPhase()),
+              command.commandLine().getErr());
+      Restore restore = view.getMetadata().getRestore();
+      if (restore.getPhase() == Restore.Phase.REFUSED) {
+        throw new CommandException(
+            "The restore is refused, and nothing has changed: " + restore.getFailure());
+      }
+      command.commandLine().getOut().println(printsJson ? renderJson(restore) : describeView(view));
+    }
+    return 0;
+  }
+
+  @Command(
+      name = "finish",
+      description =
+          "Lets the loaded cluster serve. It states that the old cluster is stopped, and that the nodes' clocks are right: the time since the backup fires timers and expires messages.")
+  void finishRestore(
+      @Option(names = "--json", description = "Print one JSON object.") boolean printsResultJson,
+      @Mixin ConnectionOptions finishConnection)
+      throws InterruptedException {
+    try (AdminClient client = finishConnection.openClient()) {
+      client.submitOperation(
+          ControlRequest.newBuilder().setFinishRestore(Empty.getDefaultInstance()));
+      if (!LoadRun.waitUntil(() -> isServing(client.getClusterView()), SERVING_TIMEOUT)) {
+        throw new CommandException(
+            "The restore is finished, but some partitions do not serve after %d s. Check 'tierflow status'"
+                .formatted(SERVING_TIMEOUT.toSeconds()));
+      }
+      Restore restore = client.getClusterView().getMetadata().getRestore();
+      command
+          .commandLine()
+          .getOut()
+          .println(
+              printsResultJson
+                  ? renderJson(restore)
+                  : "The cluster serves backup %s, after a downtime of %d s. It has no backup schedule yet"
+                      .formatted(
+                          restore.getBackupId(),
+                          (restore.getFinishMillis() - restore.getCutMillis()) / 1000));
+    }
+  }
+
+  private static boolean isServing(ClusterView view) {
+    Set<Integer> servingIds = new HashSet<>();
+    view.getNodesList().stream()
+        .flatMap(node -> node.getEnginesList().stream())
+        .filter(engine -> engine.getSlotCount() > 0)
+        .forEach(engine -> servingIds.add(engine.getPartitionId()));
+    return view.getMetadata().getRestore().getPhase() == Restore.Phase.FINISHED
+        && view.getMetadata().getSlotMapList().stream()
+            .allMatch(owner -> servingIds.contains(owner.getPartitionId()));
+  }
+
+  private static String describeView(ClusterView view) {
+    Restore restore = view.getMetadata().getRestore();
+    String name =
+        "Backup %s, as of %s,"
+            .formatted(restore.getBackupId(), Instant.ofEpochMilli(restore.getCutMillis()));
+    if (restore.getPhase() == Restore.Phase.FINISHED) {
+      return name + " is restored";
+    }
+    if (restore.getPhase() != Restore.Phase.LOADED) {
+      return name + " is being restored. The same command with --wait shows the progress";
+    }
+    LongSummaryStatistics clocks =
+        view.getNodesList().stream().mapToLong(NodeStatus::getWallClockMillis).summaryStatistics();
+    return "%s is loaded. The nodes' clocks show %s to %s%nIf they are right, and the old cluster is stopped, run 'tierflow restore finish'"
+        .formatted(
+            name, Instant.ofEpochMilli(clocks.getMin()), Instant.ofEpochMilli(clocks.getMax()));
+  }
+
+  private static String renderJson(Restore restore) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("backupId", restore.getBackupId())
+        .put("state", restore.getPhase().name())
+        .put("time", Instant.ofEpochMilli(restore.getCutMillis()).toString())
+        .toString();
+  }
+}

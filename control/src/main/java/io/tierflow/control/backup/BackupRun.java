@@ -1,0 +1,334 @@
+package io.tierflow.control.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tierflow.archive.ArchiveClient;
+import io.tierflow.archive.BackupFiles;
+import io.tierflow.archive.BackupId;
+import io.tierflow.archive.BackupRepository;
+import io.tierflow.archive.Manifests;
+import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.DeploymentBatch;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Backup;
+import io.tierflow.protocol.schema.BackupReport;
+import io.tierflow.protocol.schema.BackupSettings;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.MetadataOrBuilder;
+import io.tierflow.protocol.schema.Restore;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One control leader's work on the running backup. When every partition has stored a base, it ends
+ * the current checkpoint and asks them for that cut. If one of them cannot deliver it, because it
+ * has a new leader or is retired, a later cut replaces it; the others keep their bases.
+ */
+final class BackupRun {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
+  private static final long STALL_TIMEOUT_MILLIS = 60_000;
+  private static final long MAX_CLEANUP_WAIT_NANOS = SECONDS.toNanos(5);
+
+  /** Bounds the repetitions for a store that is slower than a partition's log. */
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final CoordinatorContext context;
+  private final ClusterState state;
+  private final BackupId id;
+  private final BackupSettings settings;
+  private final ArchiveClient archive;
+  private final Consumer<BackupManifest> onCompleted;
+  private final Consumer<String> onFailed;
+  private final Map<Integer, BackupReport> reportByPartition = new TreeMap<>();
+  private final Map<Integer, Integer> attemptCountByPartition = new HashMap<>();
+  private boolean isPrepared;
+  private @Nullable Cut cut;
+  private long stalledMillis;
+
+  /** {@code manifest} has no objects yet. */
+  private record Cut(
+      BackupManifest manifest,
+      int deploymentCount,
+      List<Integer> partitionIds,
+      Set<Integer> awaitedPartitionIds) {}
+
+  BackupRun(
+      CoordinatorContext context, Consumer<BackupManifest> onCompleted, Consumer<String> onFailed) {
+    this.context = context;
+    this.onCompleted = onCompleted;
+    this.onFailed = onFailed;
+    state = context.state();
+    Backup backup = state.getHeader().getBackups().getRunning();
+    id = BackupId.parse(backup.getId()).orElseThrow();
+    settings = backup.getSettings();
+    archive = context.openArchive(settings.getLocation());
+  }
+
+  /** A location that is wrong from the start fails the backup at once. */
+  void start() {
+    if (!state.getHeader().getBackups().getRunning().getIsPrepared()) {
+      archive.callOnce(
+          ArchiveClient.toCall(repository -> repository.getBackup(id).writeMarker()),
+          _ -> beginUploads(),
+          onFailed);
+      return;
+    }
+    archive.callUntilSuccess(
+        repository ->
+            repository.getBackup(id).hasManifest()
+                ? Optional.of(finishFiles(repository))
+                : Optional.<BackupManifest>empty(),
+        manifest -> manifest.ifPresentOrElse(this::completeBackup, this::beginUploads));
+  }
+
+  void close() {
+    archive.close();
+  }
+
+  void onReport(GroupReport groupReport) {
+    BackupReport report = groupReport.getBackup();
+    if (!report.getBackupId().equals(id.toString())) {
+      return;
+    }
+    int partitionId = groupReport.getGroupId();
+    BackupReport previous = getReport(partitionId);
+    reportByPartition.put(partitionId, report);
+    if (report.getCopiedBytes() != previous.getCopiedBytes()) {
+      stalledMillis = 0;
+    }
+    if (report.getAttemptId() != previous.getAttemptId()
+        && attemptCountByPartition.merge(partitionId, 1, Integer::sum) > MAX_ATTEMPT_COUNT) {
+      onFailed.accept(
+          "partition %d has begun its upload %d times, because its leader changes or the store is slower than its writes"
+              .formatted(partitionId, MAX_ATTEMPT_COUNT));
+    } else if (cut != null
+        && report.getDeliveredCheckpoint() == cut.manifest().getCheckpoint()
+        && cut.awaitedPartitionIds().remove(partitionId)) {
+      stalledMillis = 0;
+      if (cut.awaitedPartitionIds().isEmpty()) {
+        storeDeployments(cut, cut.manifest(), context.committedDeployments().get());
+      }
+    }
+  }
+
+  void onTick(long tickMillis) {
+    stalledMillis += tickMillis;
+    if (stalledMillis > STALL_TIMEOUT_MILLIS) {
+      onFailed.accept(
+          "no progress for %d s: %s".formatted(STALL_TIMEOUT_MILLIS / 1000, describeProgress()));
+      return;
+    }
+    if (cut != null && !cut.awaitedPartitionIds().stream().allMatch(this::canDeliverCut)) {
+      cut = null;
+      editBackup().clearCutCheckpoint();
+    }
+    if (isPrepared && cut == null && findPartitionsWithoutBase().isEmpty()) {
+      chooseCut();
+    }
+  }
+
+  String describeProgress() {
+    Stream<String> failures =
+        state.getLivePartitions().stream()
+            .filter(group -> !getReport(group.getGroupId()).getFailure().isEmpty())
+            .map(group ->
+                context.describeFailure(group, getReport(group.getGroupId()).getFailure()));
+    return describeStep()
+        + Stream.concat(Stream.of(archive.getFailure()), failures)
+            .filter(failure -> !failure.isEmpty())
+            .findFirst()
+            .map(failure -> "; retrying after " + failure)
+            .orElse("");
+  }
+
+  private String describeStep() {
+    if (!isPrepared) {
+      return "opening " + settings.getLocation();
+    }
+    if (cut != null) {
+      return cut.awaitedPartitionIds().isEmpty()
+          ? "writing the manifest"
+          : "waiting for the logs of " + describePartitions(cut.awaitedPartitionIds());
+    }
+    long copiedBytes = 0;
+    long totalBytes = 0;
+    for (Group group : state.getLivePartitions()) {
+      BackupReport report = getReport(group.getGroupId());
+      long stateBytes = context.statistics().getReport(group.getGroupId()).getStateBytes();
+      copiedBytes += report.getCopiedBytes();
+      totalBytes += Math.max(report.getCopiedBytes(), report.hasBaseCheckpoint() ? 0 : stateBytes);
+    }
+    List<Integer> partitionIds = findPartitionsWithoutBase();
+    return "%d of about %d MB copied%s"
+        .formatted(
+            copiedBytes / 1_000_000,
+            totalBytes / 1_000_000,
+            partitionIds.isEmpty() ? "" : ", waiting for " + describePartitions(partitionIds));
+  }
+
+  private static String describePartitions(Collection<Integer> partitionIds) {
+    return partitionIds.size() > 8
+        ? partitionIds.size() + " partitions"
+        : "partitions " + partitionIds;
+  }
+
+  private void beginUploads() {
+    isPrepared = true;
+    editBackup().setIsPrepared(true);
+    runCleanup(repository -> repository.deleteLeftovers(id), () -> {});
+  }
+
+  private List<Integer> findPartitionsWithoutBase() {
+    return state.getLivePartitions().stream()
+        .map(Group::getGroupId)
+        .filter(partitionId -> !getReport(partitionId).hasBaseCheckpoint())
+        .toList();
+  }
+
+  /** A retired partition never ends the cut's checkpoint, and the cut may need its slots. */
+  private boolean canDeliverCut(int partitionId) {
+    BackupReport report = getReport(partitionId);
+    return !state.getGroup(partitionId).getRetired()
+        && report.hasBaseCheckpoint()
+        && report.getBaseCheckpoint() <= requireNonNull(cut).manifest().getCheckpoint();
+  }
+
+  /** The cut holds all that was acknowledged before this call. */
+  private void chooseCut() {
+    context.raiseCheckpoint().run();
+    MetadataOrBuilder header = state.getHeader();
+    BackupManifest manifest =
+        BackupManifest.newBuilder()
+            .setId(id.toString())
+            .setClusterId(header.getClusterId())
+            .setOriginClusterId(
+                header.getRestore().getPhase() == Restore.Phase.FINISHED
+                    ? header.getRestore().getOriginClusterId()
+                    : header.getClusterId())
+            .setCheckpoint(header.getCheckpoint() - 1)
+            .setCutMillis(context.getWallClockMillis())
+            .setFeatureLevel(header.getFeatureLevel())
+            .setHistorySettings(header.getHistory().getSettings().toBuilder().clearIndexNodeId())
+            .build();
+    List<Integer> partitionIds = state.getLivePartitions().stream().map(Group::getGroupId).toList();
+    cut = new Cut(manifest, header.getDeploymentCount(), partitionIds, new TreeSet<>(partitionIds));
+    editBackup().setCutCheckpoint(manifest.getCheckpoint());
+  }
+
+  /** A partition has delivered the cut, so its deployments have committed. */
+  private void storeDeployments(Cut delivered, BackupManifest manifest, DeploymentReader reader) {
+    int start = Manifests.countDeployments(manifest) + 1;
+    if (start > delivered.deploymentCount()) {
+      archive.callUntilSuccess(
+          repository -> commitManifest(repository, manifest, delivered.partitionIds()),
+          this::completeBackup);
+      return;
+    }
+    archive.callUntilSuccess(
+        repository -> {
+          DeploymentBatch batch = readDeployments(reader, start, delivered.deploymentCount());
+          return repository
+              .getBackup(id)
+              .writeObject(
+                  "deployments-" + manifest.getCheckpoint() + "-" + start,
+                  batch,
+                  start,
+                  start + batch.getDeploymentsCount());
+        },
+        object -> {
+          stalledMillis = 0;
+          storeDeployments(delivered, manifest.toBuilder().addDeployments(object).build(), reader);
+        });
+  }
+
+  /** Blocks. */
+  private static DeploymentBatch readDeployments(DeploymentReader reader, int first, int last)
+      throws IOException {
+    DeploymentBatch.Builder batch = DeploymentBatch.newBuilder();
+    long sizeBytes = 0;
+    for (int sequence = first; sequence <= last && sizeBytes < Limits.BATCH_BYTES; sequence++) {
+      Deployment deployment = reader.readDeployment(sequence);
+      if (deployment == null) {
+        throw new IOException("The control leader cannot read deployment " + sequence);
+      }
+      batch.addDeployments(deployment);
+      sizeBytes += deployment.getSerializedSize();
+    }
+    return batch.build();
+  }
+
+  /** Blocks. */
+  private BackupManifest commitManifest(
+      BackupRepository repository, BackupManifest manifest, List<Integer> partitionIds)
+      throws IOException {
+    BackupFiles files = repository.getBackup(id);
+    if (!files.hasManifest()) {
+      BackupManifest.Builder complete = manifest.toBuilder();
+      for (int partitionId : partitionIds) {
+        complete.addPartitions(files.readPart(partitionId, manifest.getCheckpoint()));
+      }
+      files.commitManifest(complete.build());
+    }
+    return finishFiles(repository);
+  }
+
+  /** Blocks. Returns the stored manifest, which may be that of another leader. */
+  private BackupManifest finishFiles(BackupRepository repository) throws IOException {
+    BackupManifest manifest = repository.getBackup(id).readManifest();
+    if (settings.getKeepCount() > 0) {
+      repository.expireBackups(id, settings.getKeepCount());
+    }
+    return manifest;
+  }
+
+  /** Waits briefly for the cleanup, so that a script that copies the backup sees no file vanish. */
+  private void completeBackup(BackupManifest manifest) {
+    stalledMillis = 0;
+    Runnable complete = () -> archive.runLater(0, () -> onCompleted.accept(manifest));
+    archive.runLater(MAX_CLEANUP_WAIT_NANOS, complete);
+    runCleanup(
+        repository -> {
+          repository.getBackup(id).deleteUnlistedObjects();
+          repository.deleteLeftovers(id);
+        },
+        complete);
+  }
+
+  /** It outlasts the run. The next backup repeats what fails or is interrupted. */
+  private void runCleanup(ArchiveClient.Action cleanup, Runnable onEnded) {
+    context
+        .openArchive(settings.getLocation())
+        .callOnce(
+            ArchiveClient.toCall(cleanup),
+            _ -> onEnded.run(),
+            failure -> {
+              LOG.warn("Unused files of backups stay until the next one: {}", failure);
+              onEnded.run();
+            });
+  }
+
+  private BackupReport getReport(int partitionId) {
+    return reportByPartition.getOrDefault(partitionId, BackupReport.getDefaultInstance());
+  }
+
+  private Backup.Builder editBackup() {
+    return state.editHeader().getBackupsBuilder().getRunningBuilder();
+  }
+}

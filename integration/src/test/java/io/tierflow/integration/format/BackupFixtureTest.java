@@ -1,0 +1,62 @@
+package io.tierflow.integration.format;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Restores the backup that each release wrote of the {@link ElementFixtures}, and finishes them.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("process")
+class BackupFixtureTest {
+  private static final Instant WRITE_TIME = Instant.parse("2025-01-01T00:10:00Z");
+
+  @TempDir Path directory;
+
+  /** {@code fixture.backup} is the name of this build's release. */
+  @Test
+  @Order(1)
+  @EnabledIfSystemProperty(named = "fixture.backup", matches = ".+")
+  void writesTheArchive() throws Exception {
+    Path dataDirectory = directory.resolve("data");
+    new FixtureArchive("elements-0.3.0.zip").extractArchive(dataDirectory);
+    try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME)) {
+      node.waitUntilServing();
+      node.runCommand("backup", "create", "--to=" + directory.resolve("backups"), "--wait");
+    }
+    getArchive(System.getProperty("fixture.backup")).writeArchive(directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.4.0")
+  @Order(2)
+  void endsEachRestoredInstanceWithItsVariables(String release) throws Exception {
+    getArchive(release).extractArchive(directory);
+
+    try (FixtureNode node =
+        new FixtureNode(directory.resolve("data"), WRITE_TIME.plusSeconds(600))) {
+      node.runCommand("cluster", "init");
+      node.runCommand("restore", "--from=" + directory.resolve("backups"), "--wait");
+      node.runCommand("restore", "finish");
+      for (String location : List.of("tables", "log")) {
+        for (ElementFixtures fixture : ElementFixtures.values()) {
+          fixture.finishInstances(ElementFixtureTest.createCase(node, location, fixture));
+        }
+      }
+    }
+  }
+
+  private static FixtureArchive getArchive(String release) {
+    return new FixtureArchive("backup-" + release + ".zip", "backups");
+  }
+}

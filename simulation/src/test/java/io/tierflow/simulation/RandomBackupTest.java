@@ -1,0 +1,108 @@
+package io.tierflow.simulation;
+
+import io.tierflow.protocol.schema.Backup;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Restore;
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.SimulatedCluster;
+import io.tierflow.simulation.fault.FaultInjector;
+import io.tierflow.simulation.fault.FaultType;
+import io.tierflow.simulation.invariant.ConvergenceCheck;
+import io.tierflow.simulation.invariant.LeakCheck;
+import io.tierflow.simulation.workload.WorkerProfile;
+import io.tierflow.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Restores a cut of a run with faults into a cluster of another shape, which has faults too. */
+@Tag("simulation")
+class RandomBackupTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  /** Reads the system properties simulation.seeds and simulation.threads. */
+  @Test
+  void passesSeeds() {
+    new SeedRunner(RandomBackupTest::runSeed)
+        .runSeeds(
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-6")),
+            Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+  }
+
+  private static RandomSimulation.Summary runSeed(long seed) {
+    Scheduler scheduler = new Scheduler(seed);
+    RandomGenerator random = scheduler.getRandom().split();
+    List<FaultType> faultTypes =
+        RandomSimulation.selectFaultTypes(random, List.of(FaultType.RESIZE, FaultType.RESIZE));
+
+    SimulatedCluster source = new SimulatedCluster(scheduler, ClusterSettings.createRandom(random));
+    Workload workload = new Workload(source, RandomSimulation.areClocksCorrect(faultTypes));
+    BackupScenario scenario = new BackupScenario(source, workload);
+    scenario.archive.setLatency(Latency.ofMillis(1, random.nextBoolean() ? 20 : 700));
+    double failureProbability = random.nextBoolean() ? 0 : 0.1;
+    source.getMachines().forEach(Machine::start);
+    workload.deployModels();
+    workload.waitForDeployment();
+    source.requireInitCommand();
+    workload.startWorkers(4, WorkerProfile.createUnreliable());
+    workload.startArrivals(List.of(Workload.CaseType.values()), random.nextDouble(2, 10));
+
+    FaultInjector faults = startFaults(source, faultTypes, random);
+    source.runFor(Duration.ofMillis(random.nextInt(2_000, 15_000)));
+    scenario.silenceClientsAtCut();
+    Backup backup = null;
+    while (backup == null || !backup.getFailure().isEmpty()) {
+      boolean hasFaults = backup == null;
+      String backupId = scenario.startBackup(BackupScenario.SETTINGS);
+      scenario.archive.failCalls(
+          name -> name.startsWith("data") && random.nextDouble() < failureProbability);
+      backup = hasFaults ? scenario.waitForOutcome(backupId) : scenario.waitForCompletion(backupId);
+      scenario.archive.failCalls(_ -> false);
+      faults.healFaults();
+    }
+    workload.stopArrivals();
+    boolean isResizing = source.getNewestMetadata().hasResize();
+
+    SimulatedCluster target = scenario.replaceCluster(ClusterSettings.createRandom(random));
+    target.runFor(Duration.ofSeconds(random.nextInt(15)));
+    ControlResponse start = scenario.startRestore("");
+    scenario.waitForPhase(start, Restore.Phase.LOADING, Restore.Phase.LOADED);
+    scenario.archive.failCalls(_ -> random.nextDouble() < failureProbability);
+    faultTypes.removeIf(FaultType.ROLLING_UPGRADE::equals);
+    faults = startFaults(target, faultTypes, random);
+    target.runFor(Duration.ofMillis(random.nextInt(6_000)));
+    faults.healFaults();
+    scenario.waitForPhase(start, Restore.Phase.LOADED);
+    target.waitUntilEmpty(
+        "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
+    scenario.finishRestore(backup);
+
+    workload.startArrivals(List.of(Workload.CaseType.values()), 2);
+    target.runFor(Duration.ofSeconds(2));
+    workload.finishAndVerify(TIMEOUT);
+    target.waitUntilEmpty(
+        "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
+    LeakCheck.verifyCleanup(target, TIMEOUT);
+    return new RandomSimulation.Summary(
+        scheduler.getTraceHash(),
+        scheduler.getEventCount(),
+        scheduler.getNowNanos() / 1_000_000,
+        workload.getCaseCount(),
+        isResizing);
+  }
+
+  /** The faults end after 30 s at the latest, since some combinations permit no progress. */
+  private static FaultInjector startFaults(
+      SimulatedCluster cluster, List<FaultType> faultTypes, RandomGenerator random) {
+    FaultInjector faults = new FaultInjector(cluster);
+    faults.startFaults(faultTypes, Duration.ofMillis(random.nextLong(100, 2_000)));
+    cluster.getScheduler().schedule(Duration.ofSeconds(30), faults::healFaults);
+    return faults;
+  }
+}
