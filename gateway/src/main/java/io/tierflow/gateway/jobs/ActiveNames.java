@@ -1,5 +1,6 @@
 package io.tierflow.gateway.jobs;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,7 +12,11 @@ final class ActiveNames {
   }
 
   private final JobHost host;
-  private final Map<Long, Activity> activitiesByNameBit = new HashMap<>();
+  /** By the index of the name's bit. In a hash map, most of these keys would collide. */
+private final @Nullable Activity[] activities = new Activity[Long.SIZE];
+
+/** The bits that have an activity. */
+private long names;
 
   ActiveNames(JobHost host) {
     this.host = host;
@@ -26,18 +31,26 @@ final class ActiveNames {
   }
 
   private Activity getActivity(long nameBit) {
-    return activitiesByNameBit.computeIfAbsent(nameBit, _ -> new Activity());
+    int index = Long.numberOfTrailingZeros(nameBit);
+Activity activity = activities[index];
+if (activity == null) {
+activity = new Activity();
+activities[index] = activity;
+names |= nameBit;
+}
+return activity;
   }
 
   long getNames() {
     long nowNanos = host.getNanos();
-    activitiesByNameBit
-        .values()
-        .removeIf(activity -> activity.count == 0 && nowNanos >= activity.retainedUntilNanos);
-    long names = 0;
-    for (long nameBit : activitiesByNameBit.keySet()) {
-      names |= nameBit;
-    }
+    for (long remaining = names; remaining != 0; remaining &= remaining - 1) {
+long nameBit = Long.lowestOneBit(remaining);
+Activity activity = getActivity(nameBit);
+if (activity.count == 0 && nowNanos >= activity.retainedUntilNanos) {
+activities[Long.numberOfTrailingZeros(nameBit)] = null;
+names &= ~nameBit;
+}
+}
     return names;
   }
 }
