@@ -89,8 +89,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   /** The cursors that have entries and no scan or task in progress. */
   private final NavigableSet<SlotCursor> idleCursors =
       new TreeSet<>(
-          Comparator.<SlotCursor>comparingLong(SlotCursor::getNextDueCalendarMillis)
-              .thenComparingInt(cursor -> cursor.slot));
+          SlotCursor::compareDueTimes);
 
   /** The cursors with a scan or tasks in progress, each with the time at which that scan starts. */
   private final Map<SlotCursor, Long> scanStartsByCursor = new HashMap<>();
@@ -152,10 +151,18 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       return SlotCommandTimes.shiftTime(nextDueMillis, -timeOffsetMillis);
     }
 
-    /** Raises {@link #nextDueMillis} if no known entry is due, and otherwise forgets the keys. */
+    int compareDueTimes(SlotCursor other) {
+int order = Long.compare(getNextDueCalendarMillis(), other.getNextDueCalendarMillis());
+return order == 0 ? Integer.compare(slot, other.slot) : order;
+}
+
+/** Raises {@link #nextDueMillis} if no known entry is due, and otherwise forgets the keys. */
     boolean tryPostponeScan(long nowMillis) {
       if (knownKeys != null) {
-        nextDueMillis = knownKeys.stream().mapToLong(DueIndex::getDueMillis).min().orElse(NEVER);
+        nextDueMillis = NEVER;
+for (ByteString key : knownKeys) {
+nextDueMillis = Math.min(nextDueMillis, getDueMillis(key));
+}
         nextTimerMillis = Math.max(nextTimerMillis, nextDueMillis);
       }
       boolean isPostponed = nextDueMillis > nowMillis;
@@ -404,8 +411,10 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       }
     }
     if (dueMillis <= cursor.nextDueMillis) {
-      idleCursors.remove(cursor);
-      cursor.nextDueMillis = dueMillis;
+      if (cursor.nextDueMillis != NEVER) {
+idleCursors.remove(cursor);
+}
+cursor.nextDueMillis = dueMillis;
       cursor.resumeKey = null;
       if (!cursor.isBusy) {
         idleCursors.add(cursor);

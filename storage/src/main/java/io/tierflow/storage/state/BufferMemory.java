@@ -74,20 +74,18 @@ final class BufferMemory {
     }
   }
 
-  /** Fills the remainder of {@code target}, without moving its position. */
-  void readBytes(int address, ByteBuffer target) {
-    for (int offset = 0; offset < target.remaining(); ) {
-      int position = (address + offset) % PAGE_BYTES;
-      int length = Math.min(target.remaining() - offset, PAGE_BYTES - position);
-      ByteBuffer page = pages.get((address + offset) / PAGE_BYTES);
-      target.put(target.position() + offset, page, position, length);
-      offset += length;
-    }
-  }
+  void readBytes(int address, byte[] target, int targetOffset, int sizeBytes) {
+for (int offset = 0; offset < sizeBytes; ) {
+int position = (address + offset) % PAGE_BYTES;
+int length = Math.min(sizeBytes - offset, PAGE_BYTES - position);
+pages.get((address + offset) / PAGE_BYTES).get(position, target, targetOffset + offset, length);
+offset += length;
+}
+}
 
   byte[] readBytes(int address, int sizeBytes) {
     byte[] bytes = new byte[sizeBytes];
-    readBytes(address, ByteBuffer.wrap(bytes));
+    readBytes(address, bytes, 0, sizeBytes);
     return bytes;
   }
 

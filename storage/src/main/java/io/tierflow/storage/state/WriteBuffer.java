@@ -1,5 +1,6 @@
 package io.tierflow.storage.state;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.Mutations;
@@ -177,8 +178,8 @@ final class WriteBuffer {
     if (valueBytes == DELETED) {
       table.addDeletion(readKey(record));
     } else {
-      memory.readBytes(
-          memory.getInt(record + VALUE_ADDRESS), table.addRecord(readKey(record), valueBytes));
+      ByteBuffer target = table.addRecord(readKey(record), valueBytes);
+memory.readBytes(memory.getInt(record + VALUE_ADDRESS), target.array(), target.position(), valueBytes);
     }
   }
 
