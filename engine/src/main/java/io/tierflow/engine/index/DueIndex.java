@@ -17,7 +17,6 @@ import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -87,9 +86,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   private final BitSet unprobedSlots = new BitSet();
 
   /** The cursors that have entries and no scan or task in progress. */
-  private final NavigableSet<SlotCursor> idleCursors =
-      new TreeSet<>(
-          SlotCursor::compareDueTimes);
+  private final NavigableSet<SlotCursor> idleCursors = new TreeSet<>(SlotCursor::compareDueTimes);
 
   /** The cursors with a scan or tasks in progress, each with the time at which that scan starts. */
   private final Map<SlotCursor, Long> scanStartsByCursor = new HashMap<>();
@@ -152,17 +149,17 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     }
 
     int compareDueTimes(SlotCursor other) {
-int order = Long.compare(getNextDueCalendarMillis(), other.getNextDueCalendarMillis());
-return order == 0 ? Integer.compare(slot, other.slot) : order;
-}
+      int order = Long.compare(getNextDueCalendarMillis(), other.getNextDueCalendarMillis());
+      return order == 0 ? Integer.compare(slot, other.slot) : order;
+    }
 
-/** Raises {@link #nextDueMillis} if no known entry is due, and otherwise forgets the keys. */
+    /** Raises {@link #nextDueMillis} if no known entry is due, and otherwise forgets the keys. */
     boolean tryPostponeScan(long nowMillis) {
       if (knownKeys != null) {
         nextDueMillis = NEVER;
-for (ByteString key : knownKeys) {
-nextDueMillis = Math.min(nextDueMillis, getDueMillis(key));
-}
+        for (ByteString key : knownKeys) {
+          nextDueMillis = Math.min(nextDueMillis, getDueMillis(key));
+        }
         nextTimerMillis = Math.max(nextTimerMillis, nextDueMillis);
       }
       boolean isPostponed = nextDueMillis > nowMillis;
@@ -412,9 +409,9 @@ nextDueMillis = Math.min(nextDueMillis, getDueMillis(key));
     }
     if (dueMillis <= cursor.nextDueMillis) {
       if (cursor.nextDueMillis != NEVER) {
-idleCursors.remove(cursor);
-}
-cursor.nextDueMillis = dueMillis;
+        idleCursors.remove(cursor);
+      }
+      cursor.nextDueMillis = dueMillis;
       cursor.resumeKey = null;
       if (!cursor.isBusy) {
         idleCursors.add(cursor);

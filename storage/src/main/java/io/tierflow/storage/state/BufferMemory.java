@@ -75,13 +75,15 @@ final class BufferMemory {
   }
 
   void readBytes(int address, byte[] target, int targetOffset, int sizeBytes) {
-for (int offset = 0; offset < sizeBytes; ) {
-int position = (address + offset) % PAGE_BYTES;
-int length = Math.min(sizeBytes - offset, PAGE_BYTES - position);
-pages.get((address + offset) / PAGE_BYTES).get(position, target, targetOffset + offset, length);
-offset += length;
-}
-}
+    for (int offset = 0; offset < sizeBytes; ) {
+      int position = (address + offset) % PAGE_BYTES;
+      int length = Math.min(sizeBytes - offset, PAGE_BYTES - position);
+      pages
+          .get((address + offset) / PAGE_BYTES)
+          .get(position, target, targetOffset + offset, length);
+      offset += length;
+    }
+  }
 
   byte[] readBytes(int address, int sizeBytes) {
     byte[] bytes = new byte[sizeBytes];

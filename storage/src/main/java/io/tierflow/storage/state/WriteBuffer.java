@@ -1,6 +1,5 @@
 package io.tierflow.storage.state;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.Mutations;
@@ -8,6 +7,7 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.storage.state.table.TableBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,7 +179,8 @@ final class WriteBuffer {
       table.addDeletion(readKey(record));
     } else {
       ByteBuffer target = table.addRecord(readKey(record), valueBytes);
-memory.readBytes(memory.getInt(record + VALUE_ADDRESS), target.array(), target.position(), valueBytes);
+      memory.readBytes(
+          memory.getInt(record + VALUE_ADDRESS), target.array(), target.position(), valueBytes);
     }
   }
 
