@@ -180,7 +180,10 @@ final class WriteBuffer {
     } else {
       ByteBuffer target = table.addRecord(readKey(record), valueBytes);
       memory.readBytes(
-          memory.getInt(record + VALUE_ADDRESS), target.array(), target.position(), valueBytes);
+          memory.getInt(record + VALUE_ADDRESS),
+          target.array(),
+          target.arrayOffset() + target.position(),
+          valueBytes);
     }
   }
 
