@@ -17,21 +17,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- Only for ModuleDependencyTest. Nodes start with this class path, so it has no driver. -->
       <groupId>io.tierflow</groupId>
       <artifactId>tierflow-export</artifactId>
       <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>org.apache.kafka</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.postgresql</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.tierflow</groupId>

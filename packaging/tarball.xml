@@ -20,6 +20,7 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>gateway/src/main/protobuf/tierflow/v1/feed.proto</include>
+        <include>protocol/src/main/protobuf/tierflow/v1/events.proto</include>
         <include>journal/**</include>
         <include>packaging/alerts.yml</include>
         <include>packaging/completion.bash</include>

@@ -168,6 +168,13 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  /** Returns one channel per address, which {@link #close} closes. */
+  List<ManagedChannel> openChannels() {
+    return addresses.stream()
+        .map(address -> channelByAddress.computeIfAbsent(address, this::openChannel))
+        .toList();
+  }
+
   @Override
   public void close() {
     channelByAddress.values().forEach(ManagedChannel::shutdownNow);

@@ -19,7 +19,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "instance", description = "Creates, shows, finds or cancels process instances.")
+@Command(
+    name = "instance",
+    description = "Creates, shows, finds or cancels process instances.",
+    subcommands = {InstanceListCommand.class, InstanceHistoryCommand.class})
 final class InstanceCommand {
   @Command(name = "create", description = "Starts an instance and prints its key.")
   void createInstance(
@@ -71,12 +74,17 @@ final class InstanceCommand {
 
   @Command(
       name = "get",
-      description = "Shows a running instance: its variables, active elements and incidents.")
+      description =
+          "Shows an instance. For a running one, also its variables, active elements and incidents.")
   void getInstance(
       @Parameters(paramLabel = "KEY", description = "The instance's key.") long instanceKey,
       @Mixin ClientOptions client)
       throws IOException {
     JsonNode instance = client.runQuery("GetInstance", instanceKey);
+    if (instance.path("endDate").isTextual()) {
+      client.printResult(instance, List.of(InstanceListCommand.formatInstance(instance)));
+      return;
+    }
     List<String> lines = new ArrayList<>();
     lines.add(
         "Instance %d of %s, version %s, started %s"

@@ -40,6 +40,8 @@ import picocli.CommandLine.ScopeType;
       InstanceCommand.class,
       MessageCommand.class,
       IncidentCommand.class,
+      HistoryCommand.class,
+      ExportCommand.class,
       AutoComplete.GenerateCompletion.class
     })
 public final class Main {

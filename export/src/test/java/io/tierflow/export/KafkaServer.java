@@ -8,14 +8,14 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 
 /** One broker with its controller, as a process on loopback ports. */
-final class KafkaServer {
-  static final int PARTITION_COUNT = 3;
+public final class KafkaServer {
+  public static final int PARTITION_COUNT = 3;
 
   private final int port = Servers.findFreePort();
   private final Path settings;
   private Process process;
 
-  KafkaServer(Path directory) throws IOException, InterruptedException {
+  public KafkaServer(Path directory) throws IOException, InterruptedException {
     settings = directory.resolve("server.properties");
     Files.writeString(
         settings,
@@ -42,12 +42,12 @@ final class KafkaServer {
     startServer();
   }
 
-  String getAddress() {
+  public String getAddress() {
     return "127.0.0.1:" + port;
   }
 
   /** Returns before the broker listens. */
-  void startServer() throws IOException {
+  public void startServer() throws IOException {
     process =
         new ProcessBuilder(createCommand("kafka.Kafka", settings.toString()))
             .redirectErrorStream(true)
@@ -55,11 +55,11 @@ final class KafkaServer {
             .start();
   }
 
-  void killServer() throws InterruptedException {
+  public void killServer() throws InterruptedException {
     process.destroyForcibly().waitFor();
   }
 
-  private static List<String> createCommand(String... arguments) {
+  private static List<String> createCommand(String... arguments) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> prefix =
         List.of(
@@ -68,7 +68,7 @@ final class KafkaServer {
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-cp",
-            System.getProperty("java.class.path"));
+            Files.readString(Path.of("../export/target/test.classpath")));
     return Stream.concat(prefix.stream(), Stream.of(arguments)).toList();
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A server from Debian's package, on a loopback port. Its databases sort text by a locale. */
-final class PostgresServer {
+public final class PostgresServer {
   private static final Path VERSIONS = Path.of("/usr/lib/postgresql");
 
   /** PostgreSQL refuses to run as root. */
@@ -26,7 +26,7 @@ final class PostgresServer {
   private int databaseCount;
 
   /** Skips the test if PostgreSQL is not installed. */
-  PostgresServer(Path directory) throws IOException, InterruptedException {
+  public PostgresServer(Path directory) throws IOException, InterruptedException {
     try (Stream<Path> versions = Files.exists(VERSIONS) ? Files.list(VERSIONS) : Stream.of()) {
       binaries =
           versions
@@ -58,19 +58,19 @@ final class PostgresServer {
   }
 
   /** A killed process loses nothing without fsync. */
-  void startServer() throws IOException, InterruptedException {
+  public void startServer() throws IOException, InterruptedException {
     String options =
         "-p " + port + " -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off";
     runProgram("pg_ctl", "start", "--log=" + directory.resolve("log"), "--options=" + options);
   }
 
   /** Ends all connections without a checkpoint, as a crash does. */
-  void killServer() throws IOException, InterruptedException {
+  public void killServer() throws IOException, InterruptedException {
     runProgram("pg_ctl", "stop", "--mode=immediate");
   }
 
   /** Returns the URL of a new database. */
-  String createDatabase(String options) throws SQLException {
+  public String createDatabase(String options) throws SQLException {
     String name = "test" + databaseCount++;
     try (Connection connection = DriverManager.getConnection(formatUrl("postgres"));
         Statement statement = connection.createStatement()) {

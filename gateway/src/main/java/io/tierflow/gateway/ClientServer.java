@@ -16,6 +16,7 @@ import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.deployment.DecisionCalls;
+import io.tierflow.gateway.deployment.DefinitionQueries;
 import io.tierflow.gateway.deployment.Deployer;
 import io.tierflow.gateway.deployment.FormQueries;
 import io.tierflow.gateway.deployment.ResourceApi;
@@ -89,7 +90,8 @@ public final class ClientServer {
                 context.deploymentPool(),
                 createSubmitter(bridge, control)),
             new DecisionCalls(reads, processCache),
-            new FormQueries(reads, processCache));
+            new FormQueries(reads, processCache),
+            new DefinitionQueries(reads, processCache));
     feed = new FeedService(bridge);
     List<ServerServiceDefinition> services = new ArrayList<>();
     settings.grpcServices().forEach(service -> services.add(StubAdapter.adaptService(service)));

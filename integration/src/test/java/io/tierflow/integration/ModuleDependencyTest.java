@@ -46,8 +46,8 @@ class ModuleDependencyTest {
     "history, protocol",
     "export, protocol history",
     "loadtest, ''",
-    "node, protocol runtime raft storage transport bpmn engine control partition gateway archive",
-    "cli, protocol gateway node loadtest archive"
+    "node, protocol runtime raft storage transport bpmn engine control partition gateway archive history",
+    "cli, protocol gateway node loadtest archive history export"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {
     createDependencyRule(module, allowedModules).check(CLASSES);

@@ -14,6 +14,7 @@ import io.tierflow.node.console.ConsoleFiles;
 import io.tierflow.node.core.DiskMonitor;
 import io.tierflow.node.core.LogMonitor;
 import io.tierflow.node.core.NodeCore;
+import io.tierflow.node.history.NodeHistory;
 import io.tierflow.node.monitoring.EventMetrics;
 import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.replica.NodeDisk;
@@ -51,6 +52,7 @@ public final class NodeProcess {
   private final NettyNetwork network;
   private final NodeCore core;
   private final Monitoring monitoring;
+  private final NodeHistory history;
   private final WarmUp warmUp;
   private final ClientServer clientServer;
   private final Duration shutdownGrace;
@@ -97,6 +99,8 @@ public final class NodeProcess {
     addDiskMeters(monitoring, directory, diskSpace);
     monitoring.addLoopMeters(threads.loopPool);
     core.setSurgeListener(threads.loopPool::prepareForSurge);
+    history =
+        new NodeHistory(context.loop(), core, settings.dataDirectory(), directory.getTotalBytes());
     core.setDamageSource(directory::listDamages);
     core.setArchiveAccess(
         new ArchiveAccess(
@@ -119,15 +123,17 @@ public final class NodeProcess {
     monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);
     monitoring.addGauge(
         "client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
-    threads.loop.execute(() -> {
-      network.start(core);
-      core.start();
-      warmUp.start();
-      diskMonitor.measureUsage();
-      new LogMonitor(context, core, diskMonitor, directory.getLogStorage()).updateLog();
-      monitoring.sampleNode();
-      core.startBalancingWorkers(monitoring::isReady);
-    });
+    threads.loop.execute(() -> startComponents(context, diskMonitor));
+  }
+
+  private void startComponents(LoopContext context, DiskMonitor diskMonitor) {
+    network.start(core);
+    core.start();
+    warmUp.start();
+    diskMonitor.measureUsage();
+    new LogMonitor(context, core, diskMonitor, directory.getLogStorage()).updateLog();
+    monitoring.sampleNode();
+    core.startBalancingWorkers(monitoring::isReady);
   }
 
   private static void addDiskMeters(
@@ -200,6 +206,7 @@ public final class NodeProcess {
     threads.loop.execute(
         () -> core.getReplicaLoops().handOverLeadership(() -> handedOver.complete(true)));
     handedOver.completeOnTimeout(false, handoverTimeoutMillis, TimeUnit.MILLISECONDS).join();
+    history.stop();
     clientServer.shutdown(CLIENT_DRAIN_TIMEOUT_MILLIS);
     saveUnconfirmedDeliveries();
     network.close();
@@ -243,7 +250,9 @@ public final class NodeProcess {
             security == null ? null : security.grpcContext(),
             security == null ? null : security.httpContext(),
             List.of(
-                AdminService.createService(context.loop(), core), monitoring.getHealthService()),
+                AdminService.createService(context.loop(), core),
+                monitoring.getHealthService(),
+                history.createService()),
             security == null ? GrpcAuthorizer.ALLOW_ALL : security.accessControl(),
             Stream.concat(monitoring.createRoutes().stream(), ConsoleFiles.createRoutes().stream())
                 .toList(),

@@ -6,6 +6,8 @@ import io.tierflow.protocol.schema.BindingSelector;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ResourceDefinition;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -67,6 +69,11 @@ public final class DefinitionCatalog {
       }
     }
     entryCount = (int) sequence;
+  }
+
+  /** Returns a live view, with the deleted ones and in no order. */
+  public Collection<DeployedDefinition> getDefinitions() {
+    return Collections.unmodifiableCollection(definitionsByKey.values());
   }
 
   /** Also finds a deleted definition. */

@@ -41,6 +41,9 @@ public final class Limits {
   /** The longest time for which a partition holds a query for events. */
   public static final long MAX_EVENT_WAIT_MILLIS = 6_000;
 
+  /** The largest body of a search in the history index. */
+  public static final int MAX_SEARCH_BYTES = 256 << 10;
+
   public static final Pattern CONSUMER_NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   /** The embedded index. No client's consumer can have this name. */

@@ -140,8 +140,9 @@ final class Caller {
     queries
         .fetchPath(gatewayIndex, "/v2/process-instances/" + instanceKey)
         .ifPresent(response -> {
-          if (response.statusCode() == 200) {
-            JsonNode instance = Variables.parseJson(response.body());
+          JsonNode instance =
+              response.statusCode() == 200 ? Variables.parseJson(response.body()) : null;
+          if (instance != null && !instance.path("endDate").isTextual()) {
             read.setOutcome(Outcome.OK)
                 .setState(Variables.parseState(instance.required("variables")));
             List<String> elementIds = instance.path("activeElements").findValuesAsText("elementId");
@@ -151,7 +152,7 @@ final class Caller {
             if (session.isStopped) {
               read.setDetail(instance.path("activeElements") + " " + instance.path("incidents"));
             }
-          } else if (response.statusCode() == 404) {
+          } else if (instance != null || response.statusCode() == 404) {
             read.setOutcome(Outcome.NOT_FOUND);
           } else if (response.statusCode() < 503) {
             read.setOutcome(Outcome.REJECTED).setDetail(response.body());

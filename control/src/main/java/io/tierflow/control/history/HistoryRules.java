@@ -26,7 +26,7 @@ public final class HistoryRules {
 
   private static final HistorySettings DEFAULT_SETTINGS =
       HistorySettings.newBuilder()
-          .setLevel(Level.LEVEL_UNSPECIFIED)
+          .setLevel(Level.INSTANCES)
           .setEventRetentionMillis(Duration.ofHours(1).toMillis())
           .setEventMaxBytes(4L << 30)
           .setIndexRetentionMillis(Duration.ofDays(7).toMillis())

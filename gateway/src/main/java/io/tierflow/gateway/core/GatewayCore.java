@@ -11,6 +11,7 @@ import io.tierflow.gateway.call.IdempotencyKeys;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.call.ResultCallback;
+import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.gateway.jobs.JobBroker;
 import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobHost;
@@ -54,6 +55,7 @@ public final class GatewayCore {
   private final RequestRouter router;
   private final RecordListings listings;
   private final InstanceQueries instanceQueries;
+  private final SearchCalls searchCalls;
   private boolean isWarmingUp;
   private volatile ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
   private final JobBroker jobs;
@@ -65,6 +67,7 @@ public final class GatewayCore {
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
     router = new RequestRouter(context, this::handleLinkChange);
+    searchCalls = new SearchCalls(loopContext, this::getRoutingMetadata);
     listings = new RecordListings(context, router);
     instanceQueries = new InstanceQueries(context, router, listings);
     jobs =
@@ -110,6 +113,11 @@ public final class GatewayCore {
 
   public void onConnectionReset(int nodeId) {
     router.handleConnectionReset(nodeId);
+    searchCalls.onConnectionReset(nodeId);
+  }
+
+  public SearchCalls getSearchCalls() {
+    return searchCalls;
   }
 
   /**

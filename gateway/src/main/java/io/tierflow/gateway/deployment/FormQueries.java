@@ -2,7 +2,6 @@ package io.tierflow.gateway.deployment;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.FormSchema;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
@@ -50,14 +49,8 @@ public final class FormQueries {
         onFailure,
         reads.loader,
         read -> {
-          DeployedDefinition definition = reads.catalog.findByKey(definitionKey);
-          if (definition == null
-              || definition.getKind() != Kind.PROCESS
-              || !definition.existsAt(read.sequence)) {
-            throw new ReadFailure(
-                Outcome.NOT_FOUND, "No process definition has the key " + definitionKey);
-          }
-          ExecutableProcess process = loadProcess(definition);
+          DeployedDefinition definition = read.getProcess(definitionKey);
+          ExecutableProcess process = reads.loadProcess(definition, processCache);
           StartEvent start = process.getNoneStartEvent();
           FormLink link = start == null ? null : process.getFormsByElementId().get(start.getId());
           sendForm(read, definition, link, read.sequence, callback);
@@ -79,22 +72,15 @@ public final class FormQueries {
         read -> {
           DeployedDefinition definition =
               requireNonNull(reads.catalog.findByKey(task.getDefinition().getDefinitionKey()));
-          FormLink link = loadProcess(definition).getFormsByElementId().get(task.getElementId());
+          FormLink link =
+              reads
+                  .loadProcess(definition, processCache)
+                  .getFormsByElementId()
+                  .get(task.getElementId());
           long sequence =
               task.getDeploymentSequence() == 0 ? read.sequence : task.getDeploymentSequence();
           sendForm(read, definition, link, sequence, callback);
         });
-  }
-
-  private ExecutableProcess loadProcess(DeployedDefinition definition)
-      throws ReadFailure, InvalidModelException {
-    Resource resource = reads.readResource(definition);
-    CompiledResource compiled =
-        processCache.getOrCompileDeployed(
-            resource.getName(),
-            resource.getContent().toByteArray(),
-            resource.getIndexTables().toByteArray());
-    return compiled.getProcesses().get(compiled.getProcessIndex(definition.getId()));
   }
 
   private void sendForm(

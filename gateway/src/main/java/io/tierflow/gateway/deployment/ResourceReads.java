@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.ReplyQueue;
@@ -18,6 +21,7 @@ import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -122,6 +126,18 @@ public final class ResourceReads {
     return resource;
   }
 
+  /** Blocks. */
+  ExecutableProcess loadProcess(DeployedDefinition definition, ProcessCache processCache)
+      throws ReadFailure, InvalidModelException {
+    Resource resource = readResource(definition);
+    CompiledResource compiled =
+        processCache.getOrCompileDeployed(
+            resource.getName(),
+            resource.getContent().toByteArray(),
+            resource.getIndexTables().toByteArray());
+    return compiled.getProcesses().get(compiled.getProcessIndex(definition.getId()));
+  }
+
   /** One call. Its steps run one after another, on different threads. */
   final class Read {
     final int sizeBytes;
@@ -143,6 +159,17 @@ public final class ResourceReads {
       deadlineNanos =
           System.nanoTime()
               + MILLISECONDS.toNanos(Math.min(options.timeoutMillis(), Limits.MAX_RETRY_MILLIS));
+    }
+
+    DeployedDefinition getProcess(long definitionKey) throws ReadFailure {
+      DeployedDefinition definition = catalog.findByKey(definitionKey);
+      if (definition == null
+          || definition.getKind() != Kind.PROCESS
+          || !definition.existsAt(sequence)) {
+        throw new ReadFailure(
+            Outcome.NOT_FOUND, "No process definition has the key " + definitionKey);
+      }
+      return definition;
     }
 
     /** Skips {@code step} if the client has gone or the call has timed out by then. */

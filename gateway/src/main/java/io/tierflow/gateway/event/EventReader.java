@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * slot moves, and sends no query while its consumer is behind. Confined to its node's main loop.
  */
 public final class EventReader {
-  /** Of the queries to a partition with events, and of the batches. It sets their sizes. */
+  /** Of the queries to a partition with events, which sets their size, and of the cursors. */
   private static final long INTERVAL_MILLIS = 200;
 
   private static final long CONTROL_TIMEOUT_MILLIS = 15_000;
@@ -67,6 +67,7 @@ public final class EventReader {
   private List<Runnable> queuedCallbacks = new ArrayList<>();
   private long queuedBytes;
   private Resolved resolved = Resolved.getDefaultInstance();
+  private Resolved sentResolved = resolved;
   private long nextQueryId;
   private boolean hasProgressed;
   private boolean isBatchRequested;
@@ -104,7 +105,7 @@ public final class EventReader {
   /** The listener gets the next batch as soon as there is one. */
   public void requestBatch() {
     isBatchRequested = true;
-    if (queuedBytes >= Limits.BATCH_BYTES || !queuedCallbacks.isEmpty()) {
+    if (!queuedPages.isEmpty() || !queuedCallbacks.isEmpty()) {
       sendBatch();
     }
   }
@@ -200,6 +201,7 @@ public final class EventReader {
       gap.setCause(Gap.Cause.RESTORED).setRestoredCheckpoint(queuedGap.getRestoredCheckpoint());
     }
     queuedGap = gap.build();
+    resolved = sentResolved;
     queuedPages.clear();
     queuedBytes = 0;
     startCheckpoint = gap.getCursor().getCheckpoint();
@@ -231,6 +233,10 @@ public final class EventReader {
         && startCheckpoint < readers.metadata.get().getHistory().getRestartCheckpoint()) {
       openGap(Gap.newBuilder().setCause(Gap.Cause.EXPIRED));
     }
+    if (progress != null && hasProgressed) {
+      hasProgressed = false;
+      advanceResolved(progress.computeMinimum());
+    }
     if (isBatchRequested) {
       sendBatch();
     }
@@ -238,12 +244,8 @@ public final class EventReader {
   }
 
   private void sendBatch() {
-    Resolved previous = resolved;
-    if (progress != null && hasProgressed) {
-      hasProgressed = false;
-      advanceResolved(progress.computeMinimum());
-    }
-    boolean isResolvedNew = !resolved.equals(previous);
+    boolean isResolvedNew = !resolved.equals(sentResolved);
+    sentResolved = resolved;
     if (queuedGap == null && queuedPages.isEmpty() && queuedCallbacks.isEmpty() && !isResolvedNew) {
       return;
     }

@@ -3,12 +3,16 @@ package io.tierflow.gateway.event;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SearchAnswer;
+import io.tierflow.protocol.schema.SearchAnswer.Status;
 import io.tierflow.protocol.schema.SearchQuery;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
@@ -22,6 +26,12 @@ import java.util.function.Supplier;
  * Carries searches from a gateway to the node of the index. Confined to the loop of its context.
  */
 public final class SearchCalls {
+  public static final SearchAnswer NO_LOCAL_INDEX =
+      createFailure(Status.UNAVAILABLE, "The index is moving to another node. Retry later");
+
+  public static final SearchAnswer TOO_MANY_SEARCHES =
+      createFailure(Status.UNAVAILABLE, "Too many searches wait for the index. Retry later");
+
   private static final int MAX_PENDING_COUNT = 256;
 
   private record PendingCall(int nodeId, EventLoop.Timer timer, Consumer<SearchAnswer> callback) {}
@@ -30,18 +40,33 @@ public final class SearchCalls {
   private final Supplier<Metadata> metadata;
   private final Map<Long, PendingCall> callsByQueryId = new LinkedHashMap<>();
   private BiConsumer<SearchQuery, Consumer<SearchAnswer>> index =
-      (_, callback) -> callback.accept(createFailure(503, "The node of the index has none"));
+      (_, callback) -> callback.accept(NO_LOCAL_INDEX);
 
   public SearchCalls(LoopContext context, Supplier<Metadata> metadata) {
     this.context = context;
     this.metadata = metadata;
   }
 
-  public static SearchAnswer createFailure(int httpStatus, String cause) {
+  public static SearchAnswer createFailure(Status status, String cause) {
     return SearchAnswer.newBuilder()
-        .setHttpStatus(httpStatus)
+        .setStatus(status)
         .setBody(ByteString.copyFromUtf8(cause))
         .build();
+  }
+
+  public static CallResult toResult(SearchAnswer answer) {
+    Outcome outcome =
+        switch (answer.getStatus()) {
+          case OK -> Outcome.OK;
+          case INVALID_REQUEST -> Outcome.INVALID_ARGUMENT;
+          case NOT_FOUND -> Outcome.NOT_FOUND;
+          case TIMEOUT -> Outcome.RESULT_TIMEOUT;
+          case UNAVAILABLE -> Outcome.UNAVAILABLE;
+          case INTERNAL, UNRECOGNIZED -> Outcome.INTERNAL;
+        };
+    return outcome == Outcome.OK
+        ? new CallResult(outcome, Response.newBuilder().setIndexAnswer(answer.getBody()).build())
+        : CallResult.createFailure(outcome, answer.getBody().toStringUtf8());
   }
 
   public static boolean isIndexEnabled(HistorySettings settings) {
@@ -60,11 +85,12 @@ public final class SearchCalls {
     if (metadata.get().hasHistory() && !isIndexEnabled(settings)) {
       callback.accept(
           createFailure(
-              400, "This search needs the index, which is off. See 'tierflow history status'"));
+              Status.INVALID_REQUEST,
+              "This search needs the index, which is off. See 'tierflow history status'"));
     } else if (!metadata.get().hasHistory() || isDown(nodeId)) {
       callback.accept(createUnreachable(nodeId));
     } else if (callsByQueryId.size() >= MAX_PENDING_COUNT) {
-      callback.accept(createFailure(503, "Too many searches wait for the index. Retry later"));
+      callback.accept(TOO_MANY_SEARCHES);
     } else {
       long queryId = context.random().nextLong();
       EventLoop.Timer timer =
@@ -120,6 +146,6 @@ public final class SearchCalls {
 
   private static SearchAnswer createUnreachable(int nodeId) {
     return createFailure(
-        503, "Node " + nodeId + " has the index, and does not answer. Retry later");
+        Status.UNAVAILABLE, "Node " + nodeId + " has the index, and does not answer. Retry later");
   }
 }

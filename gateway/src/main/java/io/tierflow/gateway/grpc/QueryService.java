@@ -8,10 +8,12 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.ProtoUtils;
 import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.rest.IndexQueries;
 import io.tierflow.gateway.rest.JsonQuery;
 import io.tierflow.gateway.rest.MessageSearch;
 import io.tierflow.gateway.rest.RestQueries;
 import io.tierflow.gateway.validation.Checks;
+import io.tierflow.protocol.schema.SearchQuery.Entity;
 import java.util.function.Function;
 
 /** The service tierflow.v1.Query: the REST queries, for clients that have only a gRPC address. */
@@ -36,7 +38,14 @@ public final class QueryService {
         .addMethod(
             createMethod(
                 api, "SearchMessages", body -> MessageSearch.parseSearch(body.getBytes(UTF_8))))
+        .addMethod(createSearchMethod(api, "SearchElements", Entity.ELEMENT_INSTANCE))
+        .addMethod(createSearchMethod(api, "SearchOperations", Entity.OPERATION))
         .build();
+  }
+
+  private static ServerMethodDefinition<StringValue, StringValue> createSearchMethod(
+      ClientApi api, String name, Entity entity) {
+    return createMethod(api, name, body -> IndexQueries.searchIndex(entity, body.getBytes(UTF_8)));
   }
 
   private static ServerMethodDefinition<StringValue, StringValue> createMethod(

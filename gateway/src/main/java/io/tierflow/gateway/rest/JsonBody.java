@@ -15,6 +15,7 @@ import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,19 +129,36 @@ final class JsonBody {
 
   /** Returns the only item of an array of objects, or null if the array is absent or empty. */
   @Nullable JsonBody takeSingleItem(String name) {
-    boolean isEmpty = !hasField(name) || hasEmptyList(name);
-    String array = takeJson(name);
-    if (isEmpty) {
-      return null;
+    List<JsonBody> items = takeItems(name, 1);
+    return items.isEmpty() ? null : items.getFirst();
+  }
+
+  /** Returns the items of an array of at most {@code maxCount} objects. */
+  List<JsonBody> takeItems(String name, int maxCount) {
+    byte[] array = unreadFields.remove(name);
+    List<JsonBody> items = new ArrayList<>();
+    if (array == null) {
+      return items;
     }
-    requireType(name, array.startsWith("["), "an array");
-    try {
-      byte[] item = array.substring(1, array.length() - 1).getBytes(UTF_8);
-      children.add(new JsonBody(prefix + name + "[0].", item));
-    } catch (InvalidRequestException e) {
-      throw new InvalidRequestException(prefix + name + " must have at most one object");
+    try (JsonParser parser = JsonDocuments.createParser(array)) {
+      requireType(name, parser.nextToken() == JsonToken.START_ARRAY, "an array");
+      while (parser.nextToken() == JsonToken.START_OBJECT && items.size() < maxCount) {
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+        String itemPrefix = prefix + name + "[" + items.size() + "].";
+        items.add(new JsonBody(itemPrefix, Arrays.copyOfRange(array, start, end)));
+      }
+      Checks.requireCondition(
+          parser.currentToken() == JsonToken.END_ARRAY,
+          prefix
+              + name
+              + " must have at most "
+              + (maxCount == 1 ? "one object" : maxCount + " objects"));
+    } catch (IOException e) {
+      throw new InvalidRequestException(prefix + name + " is not valid JSON");
     }
-    return children.getLast();
+    children.addAll(items);
+    return items;
   }
 
   private boolean hasEmptyList(String name) {

@@ -13,23 +13,38 @@ import java.util.function.UnaryOperator;
 /**
  * A validated query, independent of its transport.
  *
- * @param check may replace a result by a failure
  * @param view renders a successful response
  */
-public record JsonQuery(
-    Request request, UnaryOperator<CallResult> check, Function<Response, JsonNode> view) {
+public record JsonQuery(Submitter submitter, Function<Response, JsonNode> view) {
+  /** Calls {@code callback} once, on the caller's I/O thread. */
+  interface Submitter {
+    void submitQuery(ClientApi api, CallOptions options, Consumer<CallResult> callback);
+  }
+
   JsonQuery(Request request, Function<Response, JsonNode> view) {
     this(request, UnaryOperator.identity(), view);
   }
 
-  /** Ignores the idempotency key of {@code options}, because a query has no effect. */
+  /** {@code check} may replace a result by a failure. */
+  JsonQuery(Request request, UnaryOperator<CallResult> check, Function<Response, JsonNode> view) {
+    this(
+        (api, options, callback) ->
+            submitRequest(api, request, options, result -> callback.accept(check.apply(result))),
+        view);
+  }
+
   public void submitQuery(ClientApi api, CallOptions options, Consumer<CallResult> callback) {
-    Consumer<CallResult> checking = result -> callback.accept(check.apply(result));
+    submitter.submitQuery(api, options, callback);
+  }
+
+  /** Ignores the idempotency key of {@code options}, because a query has no effect. */
+  private static void submitRequest(
+      ClientApi api, Request request, CallOptions options, Consumer<CallResult> callback) {
     if (request.hasListIncidents() || request.hasListUserTasks()) {
-      api.listRecords(request, options, checking);
+      api.listRecords(request, options, callback);
     } else {
       api.submitCommand(
-          request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), checking);
+          request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), callback);
     }
   }
 }

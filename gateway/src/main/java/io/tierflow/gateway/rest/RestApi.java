@@ -34,6 +34,8 @@ public final class RestApi {
   public static List<HttpRoute> createRoutes(ClientApi api, ResourceApi resources) {
     List<HttpRoute> routes = new ArrayList<>(new RestApi(api).createCommandRoutes());
     routes.addAll(new RestQueries(api).createRoutes());
+    routes.addAll(IndexQueries.createRoutes(new RestQueries(api)));
+    routes.addAll(new DefinitionRoutes(resources.definitions()).createRoutes());
     routes.addAll(new ResourceRoutes(api, resources).createRoutes());
     routes.addAll(new UserTaskRoutes(api).createRoutes());
     return routes;

@@ -167,6 +167,10 @@ final class RestParsers {
   static boolean parseIsDescending(JsonBody sort, String field) {
     Checks.requireCondition(
         sort.takeString("field").equals(field), "sort[0].field can only be " + field);
+    return parseIsDescending(sort);
+  }
+
+  static boolean parseIsDescending(JsonBody sort) {
     String direction = sort.takeString("order");
     Checks.requireCondition(
         direction.matches("(?i)(asc|desc)?"), "sort[0].order must be ASC or DESC");

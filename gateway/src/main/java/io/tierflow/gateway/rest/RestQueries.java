@@ -9,12 +9,16 @@ import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SearchQuery.Entity;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** The REST endpoints that read. All of them see committed, current state. */
+/**
+ * The REST endpoints that read. They see committed, current state, unless they pass a query to
+ * {@link IndexQueries}.
+ */
 public final class RestQueries {
   private static final int DEFAULT_LIMIT = 100;
   static final int MAX_LIMIT = 1000;
@@ -54,10 +58,7 @@ public final class RestQueries {
         createRoute("POST", "/process-instances/search", call -> searchInstances(call.getBody())),
         createRoute("POST", "/messages/search", call -> MessageSearch.parseSearch(call.getBody())),
         createRoute("POST", "/incidents/search", call -> searchIncidents(call.getBody())),
-        createRoute(
-            "POST",
-            "/user-tasks/search",
-            call -> searchRecords(call.getBody(), RecordKind.USER_TASK)));
+        createRoute("POST", "/user-tasks/search", call -> searchUserTasks(call.getBody())));
   }
 
   HttpRoute createRoute(String method, String path, Function<HttpCall, JsonQuery> parser) {
@@ -85,12 +86,20 @@ public final class RestQueries {
   }
 
   public static JsonQuery getInstance(long instanceKey) {
-    return new JsonQuery(
-        Commands.getInstance(instanceKey),
-        response -> RestViews.describeInstance(response.getInstance()));
+    return IndexQueries.includeEndedItem(
+        new JsonQuery(
+            Commands.getInstance(instanceKey),
+            response -> RestViews.describeInstance(response.getInstance())),
+        Entity.PROCESS_INSTANCE,
+        instanceKey);
   }
 
   public static JsonQuery searchInstances(byte[] document) {
+    return IndexQueries.searchEngineOrIndex(
+        RestQueries::findInstances, Entity.PROCESS_INSTANCE, document);
+  }
+
+  private static JsonQuery findInstances(byte[] document) {
     JsonBody body = new JsonBody(document);
     String correlationKey = body.takeFilter().takeCondition("correlationKey");
     int limit = takeLimit(body.takeObject("page"));
@@ -102,7 +111,13 @@ public final class RestQueries {
   }
 
   public static JsonQuery searchIncidents(byte[] document) {
-    return searchRecords(document, RecordKind.INCIDENT);
+    return IndexQueries.searchEngineOrIndex(
+        body -> searchRecords(body, RecordKind.INCIDENT), Entity.INCIDENT, document);
+  }
+
+  private static JsonQuery searchUserTasks(byte[] document) {
+    return IndexQueries.searchEngineOrIndex(
+        body -> searchRecords(body, RecordKind.USER_TASK), Entity.USER_TASK, document);
   }
 
   private static JsonQuery searchRecords(byte[] document, RecordKind kind) {

@@ -12,6 +12,7 @@ import io.tierflow.gateway.validation.Checks;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.GetUserTask;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SearchQuery.Entity;
 import io.tierflow.protocol.schema.UpdateUserTask;
 import io.tierflow.protocol.schema.VariableQuery;
 import java.util.List;
@@ -21,7 +22,12 @@ import java.util.function.Function;
 record UserTaskRoutes(ClientApi api) {
   List<HttpRoute> createRoutes() {
     return List.of(
-        createQueryRoute("GET", "", UserTaskRoutes::createTaskQuery),
+        createQueryRoute(
+            "GET",
+            "",
+            call ->
+                IndexQueries.includeEndedItem(
+                    createTaskQuery(call), Entity.USER_TASK, getTaskKey(call))),
         createQueryRoute("POST", "/variables/search", UserTaskRoutes::createVariableQuery),
         createQueryRoute(
             "POST", "/effective-variables/search", UserTaskRoutes::createVariableQuery),

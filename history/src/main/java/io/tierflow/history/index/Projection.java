@@ -83,7 +83,8 @@ final class Projection {
     this.rows = tables.getRows();
   }
 
-  void applyEvents(List<Event> events) throws SQLException {
+  void applyEvents(List<Event> batch) throws SQLException {
+    List<Event> events = TokenMerger.mergeTokens(batch);
     List<@Nullable Target> targets = new ArrayList<>();
     events.forEach(event -> targets.add(findTarget(event)));
     prefetchRows(events, targets);

@@ -37,6 +37,10 @@ public enum Entity {
       createField("businessId", TEXT, Column.BUSINESS_ID),
       createField("tags", LIST, Column.TAGS),
       createField("correlationKey", TEXT, Column.CORRELATION_KEY),
+      createDerived(
+          "historyLevel",
+          TEXT,
+          "CASE level WHEN 1 THEN 'INSTANCES' WHEN 2 THEN 'ELEMENTS' ELSE 'VARIABLES' END"),
       createFlag("isHistoryCut", "is_history_cut = 1", Column.IS_HISTORY_CUT)),
   ELEMENT_INSTANCE(
       Table.ELEMENT,

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tierflow.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A JSON object of a request. A property that is null counts as absent. */
 final class RequestObject {
-  static final int MAX_BODY_BYTES = 256 << 10;
+  static final int MAX_BODY_BYTES = Limits.MAX_SEARCH_BYTES;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper(

@@ -1,10 +1,13 @@
 package io.tierflow.history.store;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
@@ -30,6 +33,35 @@ public final class SqliteDatabase implements Database {
   SqliteDatabase(Path file, int checkpointBytes) {
     this.file = file;
     this.checkpointBytes = checkpointBytes;
+  }
+
+  /** The driver unpacks its native library there, since a temporary directory can forbid that. */
+  public static void setLibraryDirectory(Path directory) throws IOException {
+    // A killed process leaves its copy, under a random name.
+    try (var copies = Files.newDirectoryStream(directory, "sqlite-*libsqlitejdbc*")) {
+      for (Path copy : copies) {
+        Files.deleteIfExists(copy);
+      }
+    }
+    System.setProperty("org.sqlite.tmpdir", directory.toAbsolutePath().toString());
+  }
+
+  public static boolean isDamage(IOException failure) {
+    return failure.getCause() instanceof SQLException cause
+        && (cause.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
+            || cause.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code);
+  }
+
+  /** Renames the files, replacing those of an earlier call, and returns the new main file. */
+  public Path moveAside() throws IOException {
+    String newName = file + ".damaged";
+    for (String suffix : List.of("-shm", "-wal", "")) {
+      Files.deleteIfExists(Path.of(newName + suffix));
+      if (Files.exists(Path.of(file + suffix))) {
+        Files.move(Path.of(file + suffix), Path.of(newName + suffix));
+      }
+    }
+    return Path.of(newName);
   }
 
   @Override

@@ -55,10 +55,12 @@ public final class EventConsumer {
           EventStream stream = source.openStream(createRequest(sink))) {
         while (true) {
           writeBatch(sink, readBatch(stream));
+          stream.onResponsesWritten();
           backoff = MIN_BACKOFF;
         }
       } catch (IOException e) {
         LOG.warn("Consumer {} retries in {} ms: {}", name, backoff.toMillis(), e.getMessage());
+        sinks.onFailure(e);
         Thread.sleep(backoff);
         backoff = backoff.multipliedBy(2);
         if (backoff.compareTo(timing.maxBackoff()) > 0) {
@@ -89,7 +91,7 @@ public final class EventConsumer {
       batch.add(response);
       byteCount += response.getSerializedSize();
       long remainingNanos = deadlineNanos - System.nanoTime();
-      if (byteCount >= MAX_BATCH_BYTES || remainingNanos <= 0) {
+      if (byteCount >= MAX_BATCH_BYTES || remainingNanos <= 0 || stream.isWriteAwaited()) {
         break;
       }
       try {

@@ -27,5 +27,8 @@ public interface EventSink extends AutoCloseable {
   @FunctionalInterface
   interface Factory {
     EventSink openSink() throws IOException;
+
+    /** A sink or a stream has failed, and both are closed. */
+    default void onFailure(IOException failure) {}
   }
 }

@@ -19,6 +19,14 @@ public interface EventSource {
     /** Returns null after {@code timeout}. After the end of the stream, every call throws. */
     @Nullable ReadResponse pollResponse(Duration timeout) throws IOException, InterruptedException;
 
+    /** Returns whether a caller waits until the sink has the responses that were polled. */
+    default boolean isWriteAwaited() {
+      return false;
+    }
+
+    /** The sink has every response that was polled. */
+    default void onResponsesWritten() {}
+
     @Override
     void close();
   }

@@ -111,6 +111,7 @@ final class HistoryModel {
         .put("startDate", formatTime(true, instance.getStartTimeMillis()))
         .put("endDate", formatTime(hasEnded, event.getTimeMillis()))
         .put("hasIncident", false)
+        .put("historyLevel", instance.getLevel().name())
         .put("isHistoryCut", false)
         .put("parentProcessInstanceKey", formatKey(instance.getParentInstanceKey()))
         .put("parentElementInstanceKey", formatKey(instance.getParentElementInstanceKey()))

@@ -28,8 +28,8 @@ import java.util.function.Supplier;
  * See journal/history-store.md.
  */
 public final class IndexBenchmark {
-  private static final int BATCH_MILLIS = 500;
-  private static final int BATCHES_PER_RUN = 40;
+  private static final int BATCH_MILLIS = Integer.getInteger("batchMillis", 1000);
+  private static final int BATCHES_PER_RUN = 20_000 / BATCH_MILLIS;
   private static final double MESSAGES_PER_RUN = 30.0 * BATCH_MILLIS * BATCHES_PER_RUN;
 
   /** Short, so that instances are deleted as fast as they end. */

@@ -13,6 +13,7 @@ import io.camunda.zeebe.model.bpmn.builder.StartEventBuilder;
 import io.tierflow.cli.ClientOptions;
 import io.tierflow.cli.LocalCluster;
 import io.tierflow.cli.LocalNode;
+import io.tierflow.integration.support.ClusterTest;
 import io.tierflow.integration.support.DelayingProxy;
 import io.tierflow.integration.support.NodeEndpoints;
 import io.tierflow.integration.support.TestCluster;
@@ -157,15 +158,18 @@ class CrossSlotMessageTest {
     // In the later rounds the slow node's samples of the other clocks are late too.
     for (int round = 0; round < 3; round++) {
       String keyPrefix = "short-" + round + "-";
-      List<Integer> statusCodes =
+      List<String> states =
           runCases(index ->
               () -> {
                 String instanceKey = createInstance("review", keyPrefix + index);
                 sendJson(
                     SLOW_NODE_ID, "/messages/publication", formatMessage(keyPrefix + index, 0));
-                return sendRequest(0, "GET", "/process-instances/" + instanceKey, "").statusCode();
+                var response = sendRequest(0, "GET", "/process-instances/" + instanceKey, "");
+                return response.statusCode() == 404
+                    ? "COMPLETED"
+                    : ClusterTest.parseJson(response.body()).path("state").asText();
               });
-      assertThat(statusCodes).as("each instance, which its message ends").containsOnly(404);
+      assertThat(states).as("each instance, which its message ends").containsOnly("COMPLETED");
     }
   }
 

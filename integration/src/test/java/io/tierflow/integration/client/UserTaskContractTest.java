@@ -54,7 +54,7 @@ class UserTaskContractTest extends ClusterTest {
     assertThat(getTask().getAssignee()).isNull();
 
     client.newCompleteUserTaskCommand(taskKey).execute();
-    assertRejected(NOT_FOUND, client.newUserTaskGetRequest(taskKey)::execute);
+    assertThat(client.newUserTaskGetRequest(taskKey).execute().getCompletionDate()).isNotNull();
     assertRejected(NOT_FOUND, client.newUnassignUserTaskCommand(taskKey)::execute);
     assertRejected(NOT_FOUND, client.newUserTaskVariableSearchRequest(taskKey)::execute);
   }

@@ -128,8 +128,14 @@ public final class FixtureNode implements AutoCloseable {
     return parseSuccess(sendRequest(createPost("/" + resource + "/search", body))).path("items");
   }
 
+  boolean isIndexLoaded() throws Exception {
+    return sendRequest(createPost("/process-instances/search", "{}")).statusCode() == 200;
+  }
+
   public boolean hasEnded(long instanceKey) throws Exception {
-    return requestInstance(instanceKey).statusCode() == 404;
+    HttpResponse<String> response = requestInstance(instanceKey);
+    return response.statusCode() == 404
+        || (response.statusCode() == 200 && parseSuccess(response).path("endDate").isTextual());
   }
 
   /** Sends SIGTERM, on which the node flushes its state to tables. */

@@ -3,6 +3,7 @@ package io.tierflow.integration.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.integration.support.TestCluster;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -66,6 +67,26 @@ class SearchFixtureTest {
         String filter = "{\"processInstanceKey\":\"%d\"}".formatted(instanceKey);
         assertThat(node.searchItems("user-tasks", filter)).containsExactly(task);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.3.0"})
+  @Order(2)
+  void indexFindsWhatRanBeforeTheUpgrade(String release) throws Exception {
+    try (FixtureNode node = startNode(release)) {
+      node.waitUntilServing();
+
+      TestCluster.waitUntil("the index is loaded", node::isIndexLoaded);
+
+      JsonNode instances = node.searchItems("process-instances", "{\"state\":\"ACTIVE\"}");
+      assertThat(instances.findValuesAsText("processDefinitionId"))
+          .containsExactlyInAnyOrder("parent", "child", "order");
+      assertThat(instances.findValuesAsText("isHistoryCut")).containsOnly("true");
+      assertThat(node.searchItems("process-instances", "{\"hasIncident\":true}"))
+          .map(instance -> instance.path("processDefinitionId").asText())
+          .containsExactly("child");
+      assertThat(node.searchItems("user-tasks", "{\"priority\":50}")).hasSize(2);
     }
   }
 

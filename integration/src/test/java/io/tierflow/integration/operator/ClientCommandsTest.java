@@ -48,7 +48,7 @@ class ClientCommandsTest extends ClusterTest {
     assertThat(runText("instance", "get", key)).contains("Active: wait", "19.90");
     assertJson(runJson("instance", "get", key).path("variables"), variables);
     runJson("instance", "cancel", key);
-    assertThat(runFailing("instance", "get", key)).contains("NOT_FOUND", key);
+    assertThat(runText("instance", "get", key)).contains(key, ", ended ");
     assertThat(runJson("instance", "find", qualifyName("東京")).path("items")).isEmpty();
     String[] publication = {
       "message",

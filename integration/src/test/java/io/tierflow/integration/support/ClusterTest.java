@@ -263,7 +263,8 @@ public abstract class ClusterTest {
   public JsonNode getInstance(long instanceKey) {
     HttpResponse<String> response = sendRest("GET", "/process-instances/" + instanceKey, "");
     assertThat(response.statusCode()).as(response.body()).isIn(200, 404);
-    return response.statusCode() == 200 ? parseJson(response.body()) : MissingNode.getInstance();
+    JsonNode instance = parseJson(response.body());
+    return instance.path("state").asText().equals("ACTIVE") ? instance : MissingNode.getInstance();
   }
 
   public List<String> getActiveElementIds(long instanceKey) {

@@ -178,12 +178,22 @@ public final class NodeConfig {
 
   private long parseQuantity(
       Setting setting, Map<String, Long> factorByUnit, long min, String expected) {
-    Matcher matcher = QUANTITY.matcher(getString(setting));
-    Long factor = matcher.matches() ? factorByUnit.get(matcher.group(2)) : null;
-    if (factor == null || Long.parseLong(matcher.group(1)) * factor < min) {
+    long quantity = parseQuantity(getString(setting), factorByUnit);
+    if (quantity < Math.max(0, min)) {
       throw createInvalidValue(setting, expected);
     }
-    return Long.parseLong(matcher.group(1)) * factor;
+    return quantity;
+  }
+
+  /** Returns -1 unless {@code text} is a size with its unit. */
+  public static long parseBytes(String text) {
+    return parseQuantity(text, BYTES_BY_UNIT);
+  }
+
+  private static long parseQuantity(String text, Map<String, Long> factorByUnit) {
+    Matcher matcher = QUANTITY.matcher(text);
+    Long factor = matcher.matches() ? factorByUnit.get(matcher.group(2)) : null;
+    return factor == null ? -1 : Long.parseLong(matcher.group(1)) * factor;
   }
 
   /** Returns each value as it is written: YAML would read the zone 1.10 as the number 1.1. */

@@ -8,7 +8,6 @@ import io.tierflow.control.state.Groups;
 import io.tierflow.engine.WorkflowEngine;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.event.EventReaders;
-import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.node.health.HealthMonitor;
 import io.tierflow.node.relay.RelayNetwork;
 import io.tierflow.node.replica.CoreSettings;
@@ -70,7 +69,6 @@ public final class NodeCore implements Network.Listener {
   private final ControlPlane control;
   private final GatewayCore gateway;
   private final EventReaders eventReaders;
-  private final SearchCalls searchCalls;
   private final StatusCollector statusCollector;
   private final ClusterHealthTracker clusterHealth;
   private final HealthMonitor healthMonitor;
@@ -78,6 +76,7 @@ public final class NodeCore implements Network.Listener {
   private final long diskId;
   private final int maxFeatureLevel;
   private final String grpcAddress;
+  private final List<Consumer<Metadata>> metadataListeners = new ArrayList<>();
   private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
   private Set<Integer> nearlyFullNodeIds = Set.of();
@@ -115,7 +114,6 @@ public final class NodeCore implements Network.Listener {
     eventReaders =
         new EventReaders(
             context, gateway::getRoutingMetadata, gateway::getLeader, control::submitRequest);
-    searchCalls = new SearchCalls(context, gateway::getRoutingMetadata);
     SnapshotRateLimiter snapshotRate =
         new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
     List<ReplicaLoop> loops = new ArrayList<>();
@@ -162,10 +160,6 @@ public final class NodeCore implements Network.Listener {
 
   public EventReaders getEventReaders() {
     return eventReaders;
-  }
-
-  public SearchCalls getSearchCalls() {
-    return searchCalls;
   }
 
   public ControlPlane getControlPlane() {
@@ -258,6 +252,11 @@ public final class NodeCore implements Network.Listener {
     replicaLoops.getLoops().forEach(loop -> loop.getPartitions().setArchiveAccess(archives));
   }
 
+  /** {@code listener} receives each version once it is stored. */
+  public void addMetadataListener(Consumer<Metadata> listener) {
+    metadataListeners.add(listener);
+  }
+
   public void setDamageSource(Supplier<List<String>> source) {
     damageSource = source;
   }
@@ -311,8 +310,8 @@ public final class NodeCore implements Network.Listener {
       case EVENT_QUERY ->
           sendToPartition(envelope.getEventQuery().getPartitionId(), fromNodeId, envelope);
       case EVENT_ANSWER -> eventReaders.onAnswer(envelope.getEventAnswer());
-      case SEARCH_QUERY -> searchCalls.onQuery(fromNodeId, envelope.getSearchQuery());
-      case SEARCH_ANSWER -> searchCalls.onAnswer(envelope.getSearchAnswer());
+      case SEARCH_QUERY -> gateway.getSearchCalls().onQuery(fromNodeId, envelope.getSearchQuery());
+      case SEARCH_ANSWER -> gateway.getSearchCalls().onAnswer(envelope.getSearchAnswer());
       case RESPONSES -> gateway.onResponses(fromNodeId, envelope);
       case LEADER -> onLeaderHint(envelope.getLeader());
       case SLOT_OWNER ->
@@ -339,7 +338,6 @@ public final class NodeCore implements Network.Listener {
     });
     control.onConnectionReset(nodeId);
     gateway.onConnectionReset(nodeId);
-    searchCalls.onConnectionReset(nodeId);
   }
 
   /** Whether another node of this node's groups is silent, so that their commits need this one. */
@@ -400,6 +398,7 @@ public final class NodeCore implements Network.Listener {
       featureLevelListener.accept(updated.getFeatureLevel());
     }
     metadata = updated;
+    metadataListeners.forEach(listener -> listener.accept(updated));
     relay.onMetadata(updated);
     gateway.onMetadata(updated);
     updateNearlyFullNodes();

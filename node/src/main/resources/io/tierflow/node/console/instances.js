@@ -38,8 +38,11 @@ const createIncidentTable = incidents => createTable(['Instance', 'Element', 'Er
   createRow(createInstanceLink(incident.processInstanceKey), incident.elementId,
     [createBadge('bad', incident.errorType), createElement('code', {}, incident.errorMessage)])));
 
-async function loadInstance(key) {
+async function loadInstance(key, endedText = 'has ended') {
   const instance = await fetchJson(`v2/process-instances/${encodeURIComponent(key)}`, null, keepNumberText);
+  if (instance.endDate) {
+    return [createNote('muted', `Instance ${key} ${endedText}: ${instance.state} at ${instance.endDate}`)];
+  }
   // A called instance is listed as an element, without its own elements and their incidents.
   const isCalledInstance = element => element.type === 'process';
   const hasCalledInstance = instance.activeElements.some(isCalledInstance);
@@ -65,7 +68,7 @@ async function loadInstance(key) {
 }
 
 /** A match may end between the search and this request. */
-const loadMatch = ({ processInstanceKey }) => loadInstance(processInstanceKey).catch(error => [error.status === 404
+const loadMatch = ({ processInstanceKey }) => loadInstance(processInstanceKey, 'has just ended').catch(error => [error.status === 404
   ? createNote('muted', `Instance ${processInstanceKey} has just ended`)
   : createNote('bad', `Instance ${processInstanceKey}: ${error.message}`)]);
 

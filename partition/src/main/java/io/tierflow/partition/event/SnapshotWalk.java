@@ -133,7 +133,10 @@ final class SnapshotWalk {
   }
 
   private void writeHeader(EventLogHeader.Builder header) {
-    state.counters.eventLog = header.build();
-    state.pipeline.requestHeaderWrite();
+    EventLogHeader updated = header.build();
+    if (!updated.equals(state.counters.eventLog)) {
+      state.counters.eventLog = updated;
+      state.pipeline.requestHeaderWrite();
+    }
   }
 }

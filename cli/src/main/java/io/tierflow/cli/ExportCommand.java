@@ -1,0 +1,129 @@
+package io.tierflow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierflow.export.GrpcEventSource;
+import io.tierflow.export.JsonLinesSink;
+import io.tierflow.export.KafkaSink;
+import io.tierflow.export.PostgresDatabase;
+import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.history.stream.EventConsumer;
+import io.tierflow.history.stream.EventSink;
+import io.tierflow.history.stream.PermanentFailureException;
+import io.tierflow.loadtest.DurationConverter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "export",
+    description =
+        "Prints events as JSON Lines, or sends them to Kafka or PostgreSQL, until it is stopped. It resumes where the consumer stopped, and may repeat events.")
+final class ExportCommand implements Callable<Integer> {
+  private static final Pattern KAFKA_URL = Pattern.compile("kafka://([^/]+)/([\\w.-]{1,249})");
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(5);
+
+  /** An idle cluster sends a cursor about every 5 s. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A database writes less per event in larger transactions. */
+  private static final Duration DATABASE_LINGER = Duration.ofMillis(500);
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(
+      names = "--consumer",
+      paramLabel = "NAME",
+      required = true,
+      description = "The name under which the cluster stores the cursor and retains events.")
+  String consumer = "";
+
+  @Option(
+      names = "--to",
+      paramLabel = "URL",
+      description =
+          "kafka://HOST:PORT[,HOST:PORT...]/TOPIC or postgresql://HOST:PORT/DATABASE?user=NAME. Default: standard output.")
+  String destination = "";
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "Properties for the Kafka producer, such as its credentials.")
+  @Nullable Path kafkaConfig;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "How long PostgreSQL keeps an ended instance. Default: for ever.")
+  Duration retention = Duration.ofDays(1_000_000);
+
+  @Option(
+      names = "--max-bytes",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description = "Beyond this estimated size, PostgreSQL's oldest history is deleted.")
+  long maxBytes = Long.MAX_VALUE;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    boolean isDatabase = destination.matches("(jdbc:)?postgresql:.*");
+    try (AdminClient client = connection.openClient()) {
+      new EventConsumer(
+              consumer,
+              new GrpcEventSource(client.openChannels()),
+              isDatabase ? createDatabaseSinks() : createStreamSinks(),
+              new EventConsumer.Timing(
+                  isDatabase ? DATABASE_LINGER : Duration.ZERO, MAX_BACKOFF, IDLE_TIMEOUT))
+          .copyEvents();
+      return 0;
+    } catch (PermanentFailureException | IllegalArgumentException e) {
+      throw new CommandException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private EventSink.Factory createDatabaseSinks() {
+    PostgresDatabase database =
+        new PostgresDatabase(destination.replaceFirst("^(jdbc:)?", "jdbc:"));
+    RetentionLimits limits = new RetentionLimits(retention, maxBytes);
+    return () -> IndexSink.openSink(database, limits);
+  }
+
+  private EventSink.Factory createStreamSinks() throws IOException {
+    if (destination.isEmpty()) {
+      return () -> new JsonLinesSink(new FileOutputStream(FileDescriptor.out));
+    }
+    Matcher url = KAFKA_URL.matcher(destination);
+    if (!url.matches()) {
+      // The URL can contain a password, so the message omits it.
+      throw new CommandException(
+          "--to must be kafka://HOST:PORT/TOPIC or postgresql://HOST:PORT/DATABASE?user=NAME");
+    }
+    Properties properties = new Properties();
+    if (kafkaConfig != null) {
+      properties.load(
+          new StringReader(Files.readString(kafkaConfig, UTF_8).replaceFirst("^\uFEFF", "")));
+    }
+    Map<String, String> settings = new HashMap<>();
+    properties
+        .stringPropertyNames()
+        .forEach(name -> settings.put(name, properties.getProperty(name)));
+    settings.put("bootstrap.servers", url.group(1));
+    return KafkaSink.createFactory(url.group(2), settings);
+  }
+}

@@ -1,0 +1,191 @@
+package io.tierflow.gateway.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import io.tierflow.gateway.deployment.DefinitionQueries;
+import io.tierflow.gateway.deployment.DefinitionQueries.ProcessVersion;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.protocol.DeployedDefinition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The REST endpoints that read process definitions. They see every acknowledged deployment. */
+record DefinitionRoutes(DefinitionQueries definitions) {
+  private static final String KEY = "processDefinitionKey";
+  private static final String ID = "processDefinitionId";
+
+  private static final Map<String, Comparator<ProcessVersion>> ORDER_BY_FIELD =
+      Map.of(
+          KEY,
+          Comparator.comparingLong(process -> process.definition().getKey()),
+          ID,
+          Comparator.comparing(process -> process.definition().getId()),
+          "version",
+          Comparator.comparingInt(process -> process.definition().getVersion()),
+          "resourceName",
+          Comparator.comparing(process -> process.definition().getResource().getName()),
+          "name",
+          Comparator.comparing(process -> process.attributes().name()),
+          "versionTag",
+          Comparator.comparing(process -> process.attributes().versionTag()),
+          "tenantId",
+          (_, _) -> 0);
+
+  /** A cursor is the offset of an item, so a deployment or deletion can shift a later page. */
+  private record Page(int offset, int limit) {}
+
+  List<HttpRoute> createRoutes() {
+    return List.of(
+        RestCalls.createRoute("POST", "/process-definitions/search", this::searchDefinitions),
+        RestCalls.createRoute("GET", "/process-definitions/{}", this::getDefinition),
+        RestCalls.createRoute("GET", "/process-definitions/{}/xml", this::getXml));
+  }
+
+  private void getDefinition(HttpCall call) {
+    long key = RestCalls.getPathKey(call);
+    definitions.listProcesses(
+        definition -> definition.getKey() == key,
+        found -> found.isEmpty() ? new byte[0] : encodeJson(describeProcess(found.getFirst())),
+        RestCalls.getOptions(call),
+        json -> {
+          if (json.length == 0) {
+            call.respondWithProblem(404, "NOT_FOUND", "No process definition has the key " + key);
+          } else {
+            sendJson(call, json);
+          }
+        },
+        failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  /** The document's own declaration names its encoding. */
+  private void getXml(HttpCall call) {
+    definitions.getXml(
+        RestCalls.getPathKey(call),
+        RestCalls.getOptions(call),
+        xml ->
+            call.respond(
+                new HttpReply(
+                    200,
+                    "text/xml",
+                    xml.toByteArray(),
+                    Map.of("content-security-policy", "sandbox; default-src 'none'"))),
+        failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  private void searchDefinitions(HttpCall call) {
+    JsonBody body = new JsonBody(call.getBody());
+    JsonBody filter = body.takeFilter();
+    Predicate<DeployedDefinition> summaryFilter =
+        takeCondition(filter, KEY, (DeployedDefinition found) -> Long.toString(found.getKey()))
+            .and(takeCondition(filter, ID, DeployedDefinition::getId))
+            .and(takeCondition(filter, "version", found -> Integer.toString(found.getVersion())))
+            .and(takeCondition(filter, "resourceName", found -> found.getResource().getName()))
+            .and(takeCondition(filter, "tenantId", _ -> Checks.DEFAULT_TENANT));
+    boolean needsLatest = filter.takeBoolean("isLatestVersion");
+    boolean hasFormCondition = filter.hasField("hasStartForm");
+    boolean needsForm = filter.takeBoolean("hasStartForm");
+    Predicate<ProcessVersion> modelFilter =
+        takeCondition(filter, "name", (ProcessVersion found) -> found.attributes().name())
+            .and(takeCondition(filter, "versionTag", found -> found.attributes().versionTag()))
+            .and(found -> found.isLatest() || !needsLatest)
+            .and(found -> !hasFormCondition || found.attributes().hasStartForm() == needsForm);
+    Comparator<ProcessVersion> order = takeOrder(body);
+    Page page = takePage(body.takeObject("page"));
+    body.rejectUnreadFields();
+    definitions.listProcesses(
+        summaryFilter,
+        found ->
+            encodeJson(
+                describePage(found.stream().filter(modelFilter).sorted(order).toList(), page)),
+        RestCalls.getOptions(call),
+        json -> sendJson(call, json),
+        failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  private static <T> Predicate<T> takeCondition(
+      JsonBody filter, String name, Function<T, String> field) {
+    List<String> alternatives = filter.takeAlternatives(name);
+    return item -> alternatives.isEmpty() || alternatives.contains(field.apply(item));
+  }
+
+  private static Comparator<ProcessVersion> takeOrder(JsonBody body) {
+    List<Comparator<ProcessVersion>> orders = new ArrayList<>();
+    for (JsonBody sort : body.takeItems("sort", ORDER_BY_FIELD.size())) {
+      String field = sort.takeString("field");
+      Comparator<ProcessVersion> order = ORDER_BY_FIELD.getOrDefault(field, (_, _) -> 0);
+      Checks.requireCondition(ORDER_BY_FIELD.containsKey(field), "sort.field cannot be " + field);
+      orders.add(RestParsers.parseIsDescending(sort) ? order.reversed() : order);
+    }
+    orders.add(Comparator.comparingLong(process -> process.definition().getKey()));
+    return orders.stream().reduce(Comparator::thenComparing).orElseThrow();
+  }
+
+  private static Page takePage(JsonBody page) {
+    int limit = RestQueries.takePageSize(page);
+    int from = page.takeInt("from");
+    Checks.requireCondition(
+        from >= 0
+            && (from > 0 ? 1 : 0)
+                    + (page.hasField("after") ? 1 : 0)
+                    + (page.hasField("before") ? 1 : 0)
+                <= 1,
+        "page can have only one of from, after and before, and none can be negative");
+    if (page.hasField("before")) {
+      int end = Math.max(0, page.takeInt("before"));
+      return new Page(Math.max(0, end - limit), Math.min(end, limit));
+    }
+    long offset = page.hasField("after") ? page.takeInt("after") + 1L : from;
+    return new Page(Math.clamp(offset, 0, Integer.MAX_VALUE), limit);
+  }
+
+  private static JsonNode describePage(List<ProcessVersion> matches, Page page) {
+    List<JsonNode> items =
+        matches.stream()
+            .skip(page.offset())
+            .limit(page.limit())
+            .map(DefinitionRoutes::describeProcess)
+            .toList();
+    ObjectNode view = JsonNodeFactory.instance.objectNode();
+    view.putArray("items").addAll(items);
+    view.putObject("page")
+        .put("totalItems", matches.size())
+        .put("hasMoreTotalItems", false)
+        .put("startCursor", items.isEmpty() ? null : Integer.toString(page.offset()))
+        .put(
+            "endCursor",
+            items.isEmpty() ? null : Integer.toString(page.offset() + items.size() - 1));
+    return view;
+  }
+
+  private static JsonNode describeProcess(ProcessVersion process) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put(KEY, Long.toString(process.definition().getKey()))
+        .put(ID, process.definition().getId())
+        .put("version", process.definition().getVersion())
+        .put("resourceName", process.definition().getResource().getName())
+        .put("name", Strings.emptyToNull(process.attributes().name()))
+        .put("versionTag", Strings.emptyToNull(process.attributes().versionTag()))
+        .put("hasStartForm", process.attributes().hasStartForm())
+        .put("tenantId", Checks.DEFAULT_TENANT);
+  }
+
+  private static byte[] encodeJson(JsonNode view) {
+    return view.toString().getBytes(UTF_8);
+  }
+
+  private static void sendJson(HttpCall call, byte[] json) {
+    call.respond(new HttpReply(200, "application/json", json, Map.of()));
+  }
+}

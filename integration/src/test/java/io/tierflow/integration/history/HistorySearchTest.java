@@ -1,0 +1,285 @@
+package io.tierflow.integration.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.camunda.client.api.response.ActivatedJob;
+import io.camunda.client.api.search.enums.ElementInstanceState;
+import io.camunda.client.api.search.enums.IncidentState;
+import io.camunda.client.api.search.enums.JobState;
+import io.camunda.client.api.search.enums.ProcessInstanceState;
+import io.camunda.client.api.search.enums.UserTaskState;
+import io.camunda.client.api.search.response.ElementInstance;
+import io.camunda.client.api.search.response.ProcessDefinition;
+import io.camunda.client.api.search.response.ProcessInstance;
+import io.camunda.client.api.search.response.Variable;
+import io.camunda.zeebe.model.bpmn.Bpmn;
+import io.tierflow.integration.support.ChildProcess;
+import io.tierflow.integration.support.ClusterTest;
+import io.tierflow.integration.support.TestCluster;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A support team's questions, through the stock clients and the command line. */
+class HistorySearchTest extends ClusterTest {
+  @Test
+  void findsAnInstanceByItsKeyAsSoonAsItHasEnded() {
+    deployOneTask();
+    for (int round = 0; round < 3; round++) {
+      long completedKey = createInstance("{}");
+      completeJob(activateJob("work"), "{}");
+      assertThat(getState(completedKey)).isEqualTo(ProcessInstanceState.COMPLETED);
+
+      long cancelledKey = createInstance("{}");
+      assertThat(getState(cancelledKey)).isEqualTo(ProcessInstanceState.ACTIVE);
+      client.newCancelInstanceCommand(cancelledKey).execute();
+      assertThat(getState(cancelledKey)).isEqualTo(ProcessInstanceState.TERMINATED);
+      assertThat(runCommand("instance", "get", "" + cancelledKey)).contains("TERMINATED");
+    }
+    assertThat(sendRest("GET", "/process-instances/" + (1L << 50), "").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void listsAndCountsTheInstancesThatWaitAtAnElement() {
+    long definitionKey = deployShipment();
+    List<Long> keys =
+        IntStream.range(0, 5).mapToObj(index -> createInstance("{'id':'s" + index + "'}")).toList();
+    List<ActivatedJob> jobs = activateJobs("customs", 5);
+    jobs.subList(0, 2).forEach(job -> completeJob(job, "{}"));
+    List<Long> waitingKeys =
+        jobs.stream().skip(2).map(ActivatedJob::getProcessInstanceKey).toList();
+
+    waitUntil(() ->
+        assertThat(
+                client
+                    .newProcessInstanceSearchRequest()
+                    .filter(filter ->
+                        filter
+                            .processDefinitionId(processId)
+                            .elementId("customs")
+                            .elementInstanceState(ElementInstanceState.ACTIVE))
+                    .execute()
+                    .items())
+            .map(ProcessInstance::getProcessInstanceKey)
+            .containsExactlyInAnyOrderElementsOf(waitingKeys));
+    waitUntil(() ->
+        assertThat(client.newProcessDefinitionElementStatisticsRequest(definitionKey).execute())
+            .map(count -> tuple(count.getElementId(), count.getActive()))
+            .containsExactly(tuple("customs", 3L), tuple("delivered", 2L)));
+    assertThat(runCommand("instance", "list", "--process", processId, "--element", "customs"))
+        .hasLineCount(3)
+        .contains("" + waitingKeys.getFirst());
+    JsonNode byKey =
+        parseJson(
+            runCommand(
+                "instance", "list", "--process", processId, "--correlation-key=s4", "--json"));
+    assertThat(byKey.at("/items").findValuesAsText("processInstanceKey"))
+        .containsExactly("" + keys.getLast());
+    assertThat(byKey.at("/index/completeUntil").isTextual()).isTrue();
+  }
+
+  @Test
+  void refusesASearchThatNeedsAHigherLevel() {
+    deployOneTask();
+    long key = createInstance("{}");
+    waitUntil(() -> assertThat(searchItems("process-instances", key).body()).contains("ACTIVE"));
+
+    HttpResponse<String> refusal = searchItems("element-instances", key);
+
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("history level `elements`");
+  }
+
+  @Test
+  void showsWhatHappenedToAnEndedInstance() {
+    setLevel("variables");
+    deployShipment();
+    long key = createInstance("{'id':'s1','note':'<b>fragile</b>'}");
+    ActivatedJob job = activateJob("customs");
+    client.newFailCommand(job).retries(0).errorMessage("no papers").execute();
+    long incidentKey = getInstance(key).at("/incidents/0/incidentKey").asLong();
+    client.newUpdateRetriesCommand(job).retries(1).execute();
+    client.newResolveIncidentCommand(incidentKey).execute();
+    completeJob(activateJob("customs"), "{}");
+    publishMessage("delivered", "s1", "{}");
+    assertThat(getState(key)).isEqualTo(ProcessInstanceState.COMPLETED);
+
+    assertThat(
+            client
+                .newElementInstanceSearchRequest()
+                .filter(
+                    filter -> filter.processInstanceKey(key).state(ElementInstanceState.COMPLETED))
+                .execute()
+                .items())
+        .map(ElementInstance::getElementId)
+        .containsExactlyInAnyOrder("start", "customs", "delivered", "end");
+    assertThat(client.newIncidentGetRequest(incidentKey).execute().getState())
+        .isEqualTo(IncidentState.RESOLVED);
+    assertThat(
+            client
+                .newJobSearchRequest()
+                .filter(filter -> filter.processInstanceKey(key))
+                .execute()
+                .singleItem()
+                .getState())
+        .isEqualTo(JobState.COMPLETED);
+    assertThat(
+            client
+                .newVariableSearchRequest()
+                .filter(filter -> filter.processInstanceKey(key).name("note"))
+                .execute()
+                .items())
+        .map(Variable::getValue)
+        .containsExactly("\"<b>fragile</b>\"");
+    assertThat(runCommand("instance", "history", "" + key))
+        .containsSubsequence(
+            "COMPLETED", "customs", "no papers", "INCIDENT_RESOLUTION", "delivered");
+  }
+
+  @Test
+  void findsUserTasksByTheirAssignmentAndAfterTheirEnd() {
+    deployModel(
+        startModel().userTask("review").zeebeUserTask().zeebeCandidateGroups(processId).done());
+    long key = createInstance("{}");
+    long taskKey = getInstance(key).at("/activeElements/0/elementInstanceKey").asLong();
+    client.newAssignUserTaskCommand(taskKey).assignee(qualifyName("ada")).execute();
+
+    waitUntil(() ->
+        assertThat(
+                client
+                    .newUserTaskSearchRequest()
+                    .filter(filter -> filter.assignee(qualifyName("ada")).candidateGroup(processId))
+                    .execute()
+                    .items())
+            .hasSize(1));
+    client.newCompleteUserTaskCommand(taskKey).execute();
+
+    assertThat(client.newUserTaskGetRequest(taskKey).execute().getState())
+        .isEqualTo(UserTaskState.COMPLETED);
+  }
+
+  @Test
+  void searchesProcessDefinitionsAndReturnsTheirXml() {
+    List<String> documents =
+        Stream.of("Zoll", "Gebühr €", "Abgabe")
+            .map(name ->
+                Bpmn.convertToString(
+                    Bpmn.createExecutableProcess(processId).name(name).startEvent().done()))
+            .toList();
+    List<Long> keys =
+        documents.stream()
+            .map(xml -> deployResource(xml.getBytes(UTF_8)).getProcesses().getFirst())
+            .map(process -> process.getProcessDefinitionKey())
+            .toList();
+
+    var firstPage =
+        client
+            .newProcessDefinitionSearchRequest()
+            .filter(filter -> filter.processDefinitionId(processId))
+            .sort(sort -> sort.tenantId().asc().name().asc())
+            .page(page -> page.limit(2))
+            .execute();
+    assertThat(firstPage.items()).map(ProcessDefinition::getVersion).containsExactly(3, 2);
+    assertThat(firstPage.page().totalItems()).isEqualTo(3);
+    assertThat(
+            client
+                .newProcessDefinitionSearchRequest()
+                .filter(filter -> filter.processDefinitionId(processId))
+                .sort(sort -> sort.name().asc())
+                .page(page -> page.after(firstPage.page().endCursor()))
+                .execute()
+                .items())
+        .map(ProcessDefinition::getName)
+        .containsExactly("Zoll");
+    assertThat(
+            client
+                .newProcessDefinitionSearchRequest()
+                .filter(filter -> filter.processDefinitionId(processId).isLatestVersion(true))
+                .execute()
+                .singleItem()
+                .getProcessDefinitionKey())
+        .isEqualTo(keys.getLast());
+    assertThat(client.newProcessDefinitionGetRequest(keys.get(1)).execute().getName())
+        .isEqualTo("Gebühr €");
+    assertThat(client.newProcessDefinitionGetXmlRequest(keys.get(1)).execute())
+        .isEqualTo(documents.get(1));
+    client.newDeleteResourceCommand(keys.get(1)).execute();
+    assertThat(sendRest("GET", "/process-definitions/" + keys.get(1), "").statusCode())
+        .isEqualTo(404);
+  }
+
+  /** The script fails if a call does. The index's own tests compare its totals with a model. */
+  @Test
+  void servesTheSearchesOfTheNodeSdk(@TempDir Path directory) throws Exception {
+    Path example = HOME.resolve("examples/shipment");
+    assumeTrue(Files.exists(example.resolve("node_modules")), "Run npm ci in examples/shipment");
+    setLevel("variables");
+    deployShipment();
+    createInstance("{'id':'s1','weight':1}");
+    long key = createInstance("{'id':'s2','weight':2}");
+    waitUntil(() -> assertThat(searchItems("variables", key).body()).contains("weight"));
+
+    try (ChildProcess script =
+        ChildProcess.start(
+            directory,
+            Map.of(),
+            List.of(
+                "node",
+                HOME.resolve("history/src/test/resources/searches.js").toString(),
+                example.toString(),
+                getRestAddress(0).toString()))) {
+      assertThat(script.awaitSuccess().lines().filter(line -> line.startsWith("VARIABLE")))
+          .containsExactly("VARIABLE 2 2", "VARIABLE 2 2");
+    }
+  }
+
+  private long deployShipment() {
+    return deployModel(
+            Bpmn.createExecutableProcess(processId)
+                .startEvent("start")
+                .serviceTask("customs", setJobType("customs"))
+                .intermediateCatchEvent("delivered")
+                .message(setMessage("delivered", "id"))
+                .endEvent("end")
+                .done())
+        .getProcesses()
+        .getFirst()
+        .getProcessDefinitionKey();
+  }
+
+  /** A later deployment is acknowledged only once every partition has this metadata. */
+  private void setLevel(String level) {
+    assertThat(runCommand("history", "set", "--process", processId, "--level", level))
+        .contains("Level of " + processId + ": " + level);
+  }
+
+  private ProcessInstanceState getState(long key) {
+    return client.newProcessInstanceGetRequest(key).execute().getState();
+  }
+
+  private HttpResponse<String> searchItems(String resource, long instanceKey) {
+    return sendRest(
+        "POST",
+        "/" + resource + "/search",
+        "{'filter':{'processInstanceKey':'" + instanceKey + "'}}");
+  }
+
+  private static String runCommand(String... arguments) {
+    TestCluster.CommandResult result =
+        TestCluster.runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of("--address", cluster.getAddressList()))
+                .toArray(String[]::new));
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return result.output();
+  }
+}

@@ -1,0 +1,133 @@
+package io.tierflow.node.history;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tierflow.gateway.event.EventBatch;
+import io.tierflow.gateway.event.EventReader;
+import io.tierflow.history.stream.EventSource;
+import io.tierflow.history.stream.PermanentFailureException;
+import io.tierflow.node.core.NodeCore;
+import io.tierflow.protocol.event.AcknowledgeRequest;
+import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.HistoryOperation;
+import io.tierflow.runtime.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a thread that may block the streams of this node's {@link EventReader}s. Thread-safe. */
+final class LocalEventSource {
+  private static final long CONTROL_TIMEOUT_MILLIS = 10_000;
+
+  /** A batch, or else the cause of the stream's end. */
+  private record Delivery(@Nullable EventBatch batch, String cause, boolean isPermanent) {}
+
+  private final EventLoop loop;
+  private final NodeCore core;
+
+  LocalEventSource(EventLoop loop, NodeCore core) {
+    this.loop = loop;
+    this.core = core;
+  }
+
+  LocalStream openStream(ReadRequest request) {
+    LocalStream stream = new LocalStream();
+    loop.execute(() -> {
+      stream.reader = core.getEventReaders().openReader(request, stream);
+      stream.reader.requestBatch();
+    });
+    return stream;
+  }
+
+  /** {@code callback} runs on the loop. */
+  void acknowledgeCursor(AcknowledgeRequest request, Consumer<ControlResponse> callback) {
+    ControlRequest operation =
+        ControlRequest.newBuilder()
+            .setHistory(HistoryOperation.newBuilder().setAcknowledge(request))
+            .build();
+    loop.execute(
+        () -> core.getControlPlane().submitRequest(operation, CONTROL_TIMEOUT_MILLIS, callback));
+  }
+
+  /** It holds one decoded batch, and asks for the next one meanwhile. */
+  final class LocalStream implements EventSource.EventStream, EventReader.Listener {
+    private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
+    private final Queue<ReadResponse> responses = new ArrayDeque<>();
+    private final List<Runnable> refreshCallbacks = new ArrayList<>();
+
+    /** Confined to the loop. */
+    private @Nullable EventReader reader;
+
+    @Override
+    public void onBatch(EventBatch batch) {
+      deliveries.add(new Delivery(batch, "", false));
+    }
+
+    @Override
+    public void onFailure(String cause, boolean isPermanent) {
+      deliveries.add(new Delivery(null, cause, isPermanent));
+    }
+
+    @Override
+    public @Nullable ReadResponse pollResponse(Duration timeout)
+        throws IOException, InterruptedException {
+      Delivery delivery =
+          responses.isEmpty() ? deliveries.poll(timeout.toNanos(), NANOSECONDS) : null;
+      if (delivery == null) {
+        return responses.poll();
+      }
+      if (delivery.batch() == null) {
+        deliveries.add(delivery);
+        if (delivery.isPermanent()) {
+          throw new PermanentFailureException(delivery.cause());
+        }
+        throw new IOException(delivery.cause());
+      }
+      callReader(EventReader::requestBatch);
+      responses.addAll(delivery.batch().decodeResponses());
+      refreshCallbacks.addAll(delivery.batch().refreshCallbacks());
+      return responses.poll();
+    }
+
+    @Override
+    public boolean isWriteAwaited() {
+      return responses.isEmpty() && !refreshCallbacks.isEmpty();
+    }
+
+    @Override
+    public void onResponsesWritten() {
+      if (responses.isEmpty()) {
+        refreshCallbacks.forEach(Runnable::run);
+        refreshCallbacks.clear();
+      }
+    }
+
+    /** Runs {@code callback} once the sink has all that {@code slot} has committed, if ever. */
+    void refreshSlot(int slot, Runnable callback) {
+      callReader(opened -> opened.refreshSlot(slot, callback));
+    }
+
+    @Override
+    public void close() {
+      callReader(EventReader::close);
+    }
+
+    private void callReader(Consumer<EventReader> call) {
+      loop.execute(() -> {
+        if (reader != null) {
+          call.accept(reader);
+        }
+      });
+    }
+  }
+}
