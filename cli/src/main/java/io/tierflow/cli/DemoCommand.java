@@ -10,6 +10,8 @@ import io.tierflow.loadtest.load.RunOptions;
 import io.tierflow.loadtest.report.Reports;
 import io.tierflow.loadtest.workload.Workload;
 import io.tierflow.node.config.Setting;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.HistorySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +60,11 @@ final class DemoCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(cluster, directory)));
     printLine("Starting 3 nodes with 4 partitions");
     cluster.start();
+    try (AdminClient client = new AdminClient(cluster.getAddresses(), cluster.readCredentials())) {
+      client.submitOperation(
+          HistoryCommand.createRequest(
+              HistorySettings.newBuilder().setLevel(Level.ELEMENTS).build()));
+    }
     ClusterUnderTest faults = new LocalClusterUnderTest(cluster);
     int consoleNodeId = (faults.readStatus().partitions().getFirst().recordedLeader() + 1) % 3;
     printLine(

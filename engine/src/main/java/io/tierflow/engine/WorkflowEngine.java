@@ -2,6 +2,7 @@ package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.engine.api.BacklogEstimate;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
@@ -56,6 +57,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -266,6 +268,11 @@ public final class WorkflowEngine implements Engine {
   @Override
   public long estimateJobBacklog() {
     return services.jobDispatcher().estimateBacklog();
+  }
+
+  @Override
+  public Map<String, BacklogEstimate> estimateJobBacklogByType() {
+    return services.jobDispatcher().estimateBacklogByType();
   }
 
   @Override

@@ -11,6 +11,7 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.api.BacklogEstimate;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,28 @@ class JobTest extends EngineFixture {
     String headers = "<zeebe:taskHeaders><zeebe:header key='h' value='v'/></zeebe:taskHeaders>";
     client.deployResource(
         createProcess(PROCESS, connectItems(START, createTask("work", headers), END)));
+  }
+
+  @Test
+  void estimatesTheBacklogOfEachTypeAlsoInANewTerm() {
+    long firstMillis = cluster.nowMillis;
+    long key = deployAndStart("{}", connectItems(START, createTask("first"), createTask("second")));
+    for (int count = 0; count < 2; count++) {
+      cluster.advanceTime(1_000);
+      client.createInstance(PROCESS, "k", "{}");
+    }
+    Supplier<Map<String, BacklogEstimate>> backlogs =
+        () -> cluster.getOwner(Keys.getSlot(key)).engine.estimateJobBacklogByType();
+    assertThat(backlogs.get()).isEqualTo(Map.of("first", new BacklogEstimate(3, firstMillis)));
+
+    client.cancelInstance(key);
+    restartPartitions();
+    cluster.runFor(100);
+    assertThat(backlogs.get())
+        .isEqualTo(Map.of("first", new BacklogEstimate(2, firstMillis + 1_000)));
+
+    client.activateJobs("first").forEach(job -> client.completeJob(job, "{}"));
+    assertThat(backlogs.get()).containsOnlyKeys("second");
   }
 
   @Test

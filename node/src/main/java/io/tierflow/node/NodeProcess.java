@@ -101,6 +101,7 @@ public final class NodeProcess {
     core.setSurgeListener(threads.loopPool::prepareForSurge);
     history =
         new NodeHistory(context.loop(), core, settings.dataDirectory(), directory.getTotalBytes());
+    monitoring.addMeterUpdate(history::createMeterUpdate);
     core.setDamageSource(directory::listDamages);
     core.setArchiveAccess(
         new ArchiveAccess(

@@ -101,6 +101,7 @@ final class ActivePartition {
         state.directory.getServingSlotCount(),
         state.scheduler.getCommandCount(),
         engine.estimateJobBacklog(),
+        engine.estimateJobBacklogByType(),
         findLargestTimeOffsetMillis(),
         engine.getPurgeBoundMillis(),
         engine.getLongestOutboxWaitMillis(),

@@ -1,5 +1,8 @@
 package io.tierflow.partition;
 
+import io.tierflow.engine.api.BacklogEstimate;
+import java.util.Map;
+
 /**
  * An engine that runs on this node.
  *
@@ -11,6 +14,7 @@ public record EngineStatus(
     int slotCount,
     int queuedCommandCount,
     long jobBacklogCount,
+    Map<String, BacklogEstimate> jobBacklogByType,
     long timeOffsetMillis,
     long purgeBoundMillis,
     long longestOutboxWaitMillis,

@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.Map;
 import java.util.function.LongConsumer;
 
 /**
@@ -105,5 +106,10 @@ public interface Engine {
   /** Estimates the jobs that wait for a worker, without a scan. For metrics. */
   default long estimateJobBacklog() {
     return 0;
+  }
+
+  /** Likewise by job type, without the jobs in backoff. */
+  default Map<String, BacklogEstimate> estimateJobBacklogByType() {
+    return Map.of();
   }
 }

@@ -1,6 +1,7 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.api.BacklogEstimate;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;
@@ -8,6 +9,7 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ final class BacklogDirectory {
 
   private static final class SlotBacklog {
     final int slot;
+    final SlotTypeCounts typeCounts = new SlotTypeCounts();
 
     /** The entries that discovery has not read. */
     KeyRange unreadRange;
@@ -68,11 +71,20 @@ final class BacklogDirectory {
     return Math.max(0, entryCount);
   }
 
+  Map<String, BacklogEstimate> getBacklogByType() {
+    Map<String, BacklogEstimate> totals = new HashMap<>();
+    if (entryCount > 0) {
+      backlogsBySlot.values().forEach(backlog -> backlog.typeCounts.addTo(totals));
+    }
+    return totals;
+  }
+
   /** Call for an acquired slot that may have entries. {@link #scanSlots} reads them. */
   void discoverSlot(int slot) {
     SlotBacklog backlog = backlogsBySlot.computeIfAbsent(slot, SlotBacklog::new);
     // The scan counts the entries that were added since the acquisition again.
     changeCount(backlog, -backlog.entryCount);
+    backlog.typeCounts.clearCounts();
     undiscovered.add(backlog);
   }
 
@@ -85,18 +97,23 @@ final class BacklogDirectory {
     }
   }
 
-  void addEntry(ByteString key) {
+  void addEntry(KeyValue entry) {
+    ByteString key = entry.key();
     SlotBacklog backlog =
         backlogsBySlot.computeIfAbsent(BacklogKeys.getSlot(key), SlotBacklog::new);
     filter.addKey(key);
-    changeCount(backlog, undiscovered.contains(backlog) ? 0 : 1);
+    if (!undiscovered.contains(backlog)) {
+      changeCount(backlog, 1);
+      backlog.typeCounts.addEntry(entry);
+    }
   }
 
   /** The slot's filter keeps the type. */
-  void removeEntry(ByteString key) {
+  void removeEntry(ByteString key, long sinceMillis) {
     SlotBacklog backlog = backlogsBySlot.get(BacklogKeys.getSlot(key));
     if (backlog != null && (backlog.entryCount > 0 || undiscovered.contains(backlog))) {
       changeCount(backlog, -1);
+      backlog.typeCounts.removeEntry(key, sinceMillis);
     }
   }
 
@@ -136,6 +153,7 @@ final class BacklogDirectory {
   /** Returns whether the slot's filter is complete. */
   private boolean addPage(SlotBacklog backlog, List<KeyValue> page, int pageSize) {
     page.forEach(entry -> filter.addKey(entry.key()));
+    page.forEach(backlog.typeCounts::addEntry);
     changeCount(backlog, page.size());
     countedEntryCount += page.size();
     if (page.size() < pageSize) {

@@ -1,6 +1,7 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.api.BacklogEstimate;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Transaction;
@@ -165,14 +166,15 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     int slot = transaction.getSlot();
     KeyValue entry = new KeyValue(BacklogKeys.createKey(slot, type, sequence), job.toByteString());
     transaction.put(entry.key(), entry.value());
-    transaction.runAfterSuccess(() -> directory.addEntry(entry.key()));
+    transaction.runAfterSuccess(() -> directory.addEntry(entry));
     runOnQueue(transaction, type, queue -> queue.addEntry(entry));
   }
 
-  public void removeFromBacklog(Transaction transaction, String type, long sequence) {
+  public void removeFromBacklog(
+      Transaction transaction, String type, long sequence, long sinceMillis) {
     ByteString key = BacklogKeys.createKey(transaction.getSlot(), type, sequence);
     transaction.delete(key);
-    transaction.runAfterSuccess(() -> directory.removeEntry(key));
+    transaction.runAfterSuccess(() -> directory.removeEntry(key, sinceMillis));
     runOnQueue(transaction, type, queue -> queue.removeEntry(key));
   }
 
@@ -182,7 +184,11 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   public void removeBackoff(Transaction transaction, long jobKey) {
-    removeFromBacklog(transaction, BacklogKeys.BACKOFF_TYPE, jobKey);
+    removeFromBacklog(transaction, BacklogKeys.BACKOFF_TYPE, jobKey, 0);
+  }
+
+  public Map<String, BacklogEstimate> estimateBacklogByType() {
+    return directory.getBacklogByType();
   }
 
   public long estimateBacklog() {

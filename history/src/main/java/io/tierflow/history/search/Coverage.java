@@ -73,6 +73,11 @@ final class Coverage {
     return view;
   }
 
+  IndexSummary createSummary(List<IndexSummary.ProcessCounts> processes) {
+    return new IndexSummary(
+        status.getNumber(Column.RESOLVED_TIME), status.getNumber(Column.USED_BYTES), processes);
+  }
+
   String getCompleteUntil() {
     return requireNonNull(Field.formatTime(status.getValue(Column.RESOLVED_TIME)));
   }

@@ -1,5 +1,7 @@
 package io.tierflow.history.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.history.search.Filter.Condition;
@@ -8,6 +10,7 @@ import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Level;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -24,8 +27,8 @@ public final class Searches {
   /** Reading and sorting this many rows takes about 50 ms. */
   private static final int FEW_ROW_COUNT = 20_000;
 
-  private interface Query {
-    ObjectNode runQuery(Session session, Coverage coverage) throws SQLException;
+  private interface Query<T> {
+    T runQuery(Session session, Coverage coverage) throws SQLException;
   }
 
   private final Database database;
@@ -87,6 +90,23 @@ public final class Searches {
     return countElements(Column.INSTANCE_KEY, instanceKey, new RequestObject("filter", null));
   }
 
+  /** Reads only the tables of totals. The processes with the most running instances come first. */
+  public IndexSummary summarizeIndex(int maxProcessCount) {
+    Sql query =
+        Sql.formatSql(
+            "SELECT process_id, sum(instance_count), sum(instance_count * incident_count) FROM %s JOIN %s USING (definition_key) WHERE state = 'ACTIVE' GROUP BY process_id ORDER BY 2 DESC, 1 LIMIT %s",
+            Table.INSTANCE_TOTAL, Table.DEFINITION, maxProcessCount);
+    return runInSnapshot((session, coverage) ->
+        coverage.createSummary(
+            session.queryValues(query).stream()
+                .map(row ->
+                    new IndexSummary.ProcessCounts(
+                        (String) requireNonNull(row.get(0)),
+                        (Long) requireNonNull(row.get(1)),
+                        (Long) requireNonNull(row.get(2))))
+                .toList()));
+  }
+
   private ObjectNode countElements(Column scopeColumn, long key, RequestObject filterObject) {
     Filter filter = FilterParser.parseFilter(Entity.PROCESS_INSTANCE, database, filterObject);
     Sql scope = Sql.createSql(scopeColumn + " = ?", key);
@@ -108,7 +128,7 @@ public final class Searches {
     });
   }
 
-  private ObjectNode runInSnapshot(Query query) {
+  private <T> T runInSnapshot(Query<T> query) {
     try (Session session = new Session(database.openReader(timeout))) {
       return query.runQuery(session, new Coverage(session));
     } catch (SQLException e) {

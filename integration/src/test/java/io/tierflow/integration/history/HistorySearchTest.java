@@ -20,6 +20,8 @@ import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.tierflow.integration.support.ChildProcess;
 import io.tierflow.integration.support.ClusterTest;
 import io.tierflow.integration.support.TestCluster;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +88,24 @@ class HistorySearchTest extends ClusterTest {
     assertThat(byKey.at("/items").findValuesAsText("processInstanceKey"))
         .containsExactly("" + keys.getLast());
     assertThat(byKey.at("/index/completeUntil").isTextual()).isTrue();
+  }
+
+  @Test
+  void metricsCountInstancesByProcessAndJobsByType() {
+    deployOneTask();
+    createInstance("{}");
+    client.newFailCommand(activateJob("work")).retries(0).execute();
+    createInstance("{}");
+
+    waitUntil(() ->
+        assertThat(
+                IntStream.range(0, 3)
+                    .mapToObj(HistorySearchTest::scrapeMetrics)
+                    .flatMap(String::lines))
+            .containsOnlyOnce(
+                "tierflow_instances_active{process=\"" + processId + "\"} 2.0",
+                "tierflow_instances_with_incident{process=\"" + processId + "\"} 1.0",
+                "tierflow_job_type_backlog{type=\"" + qualifyName("work") + "\"} 1.0"));
   }
 
   @Test
@@ -272,6 +292,14 @@ class HistorySearchTest extends ClusterTest {
         "POST",
         "/" + resource + "/search",
         "{'filter':{'processInstanceKey':'" + instanceKey + "'}}");
+  }
+
+  private static String scrapeMetrics(int nodeId) {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(getRestAddress(nodeId).resolve("/metrics")).build();
+      return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body();
+    }
   }
 
   private static String runCommand(String... arguments) {

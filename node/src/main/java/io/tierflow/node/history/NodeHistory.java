@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ServerServiceDefinition;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.search.Searches;
@@ -85,8 +86,12 @@ public final class NodeHistory {
     return service.createDefinition();
   }
 
-  /** Returns null unless this node has the index. Thread-safe. */
-  public @Nullable Searches findSearches() {
+  /** Returns what updates the index's meters in {@code registry}. It blocks. */
+  public Runnable createMeterUpdate(MeterRegistry registry) {
+    return new IndexMetrics(registry, this::findSearches)::updateMeters;
+  }
+
+  private @Nullable Searches findSearches() {
     IndexSearches current = searches;
     return current == null ? null : current.searches();
   }

@@ -40,6 +40,19 @@ final class MetricDescriptions implements MeterFilter {
               "leader.record.lag.seconds",
               "Time that the engine has run without the control group recording it"),
           entry("job.backlog", "Estimate of the jobs that wait for a worker"),
+          entry("job.type.backlog", "Estimate of the jobs of a type that wait for a worker"),
+          entry(
+              "job.type.oldest.timestamp.seconds",
+              "Unix time since which the oldest of them has waited"),
+          entry("instances.active", "Running instances of a process; only on the index's node"),
+          entry("instances.with.incident", "Running instances of a process that have an incident"),
+          entry(
+              "index.complete.timestamp.seconds",
+              "Unix time before which the index has every change"),
+          entry("index.used.bytes", "Estimated size of the index"),
+          entry("event.retained.bytes", "Estimated size of the cluster's retained events"),
+          entry(
+              "event.consumer.lag.checkpoints", "Checkpoints that a consumer has not acknowledged"),
           entry("replica.admitted", "1 if the local replica votes; group 0 is the control group"),
           entry(
               "replica.unapplied.entries",

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -26,6 +27,7 @@ import io.tierflow.protocol.schema.Traffic;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.transport.loop.LoopPool;
 import io.tierflow.transport.loop.MovableLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +54,7 @@ public final class Monitoring {
   private final EventLoop loop;
   private final NodeCore core;
   private final EventMetrics events;
+  private final List<Runnable> meterUpdates = new ArrayList<>();
   private final Health health = new Health();
   private final Semaphore scrapePermits = new Semaphore(MAX_PENDING_CALLS);
   private final Semaphore statusPermits = new Semaphore(MAX_PENDING_CALLS);
@@ -79,6 +82,11 @@ public final class Monitoring {
     // The registry refers only weakly to a meter's state object, but strongly to its function.
     FunctionCounter.builder("tierflow." + name, count, _ -> count.getAsLong())
         .register(events.registry);
+  }
+
+  /** Call it before the first scrape. The result of {@code factory} runs before each one. */
+  public void addMeterUpdate(Function<MeterRegistry, Runnable> factory) {
+    meterUpdates.add(factory.apply(events.registry));
   }
 
   public void addLoopMeters(LoopPool pool) {
@@ -184,6 +192,7 @@ public final class Monitoring {
             .forEach(binder -> binder.bindTo(events.registry));
       }
       sampledMetrics.updateMeters(sample);
+      meterUpdates.forEach(Runnable::run);
     }
     return new HttpReply(200, PROMETHEUS_TEXT, events.registry.scrape().getBytes(UTF_8), Map.of());
   }

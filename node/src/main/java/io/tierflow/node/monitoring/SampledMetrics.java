@@ -8,12 +8,15 @@ import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.Zones;
+import io.tierflow.engine.api.BacklogEstimate;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.EventConsumerRecord;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,8 @@ import java.util.function.ToDoubleFunction;
 
 /** The meters that are read from a {@link NodeSample}. Confined to the monitoring thread. */
 final class SampledMetrics {
+  private static final int MAX_JOB_TYPE_COUNT = 100;
+
   private final MeterRegistry registry;
   private final Counter elections;
   private final List<Runnable> rowUpdates = new ArrayList<>();
@@ -80,6 +85,7 @@ final class SampledMetrics {
     addEngineGauge(
         "leader.record.lag.seconds",
         engine -> sample.recordLagSeconds().getOrDefault(engine.partitionId(), 0.0));
+    addHistoryAndJobTypeMeters();
     addReplicaGauge("replica.admitted", replica -> replica.admitted() ? 1 : 0);
     addReplicaGauge(
         "replica.unapplied.entries",
@@ -92,6 +98,48 @@ final class SampledMetrics {
                 ? 0
                 : 1);
     addMemberGauge("member.disk.nearly.full", member -> member.getDiskNearlyFull() ? 1 : 0);
+  }
+
+  private void addHistoryAndJobTypeMeters() {
+    addRows(
+        "job.type.backlog",
+        SampledMetrics::listJobBacklogs,
+        "type",
+        Map.Entry::getKey,
+        type -> (double) type.getValue().count());
+    addRows(
+        "job.type.oldest.timestamp.seconds",
+        SampledMetrics::listJobBacklogs,
+        "type",
+        Map.Entry::getKey,
+        type -> type.getValue().sinceMillis() / 1e3);
+    addRows(
+        "event.consumer.lag.checkpoints",
+        node -> node.metadata().getHistory().getConsumersList(),
+        "consumer",
+        EventConsumerRecord::getName,
+        consumer ->
+            (double) (sample.metadata().getCheckpoint() - consumer.getRetainedCheckpoint()));
+    addGauge(
+        "event.retained.bytes",
+        node ->
+            node.metadata().getHistory().getSegmentsList().stream()
+                .mapToDouble(segment -> (double) segment.getSizeBytes())
+                .sum());
+  }
+
+  /** Returns the types with the most waiting jobs in the partitions that the node leads. */
+  private static List<Map.Entry<String, BacklogEstimate>> listJobBacklogs(NodeSample node) {
+    Map<String, BacklogEstimate> totals = new HashMap<>();
+    for (EngineStatus engine : node.engines()) {
+      engine
+          .jobBacklogByType()
+          .forEach((type, backlog) -> totals.merge(type, backlog, BacklogEstimate::addBacklog));
+    }
+    return totals.entrySet().stream()
+        .sorted(Comparator.comparingLong(type -> -type.getValue().count()))
+        .limit(MAX_JOB_TYPE_COUNT)
+        .toList();
   }
 
   void updateMeters(NodeSample newSample) {
@@ -132,7 +180,7 @@ final class SampledMetrics {
       String name,
       Function<NodeSample, List<T>> items,
       String label,
-      Function<T, Integer> id,
+      Function<T, Object> id,
       ToDoubleFunction<T> value) {
     MultiGauge gauge = MultiGauge.builder("tierflow." + name).register(registry);
     rowUpdates.add(() -> {

@@ -402,7 +402,8 @@ public final class Jobs {
     switch (job.getState()) {
       case ACTIVATABLE -> {
         if (activatable.isEmpty() || !activatable.remove(element)) {
-          dispatcher.removeFromBacklog(transaction, job.getType(), job.getSequence());
+          dispatcher.removeFromBacklog(
+              transaction, job.getType(), job.getSequence(), job.getWaitingSinceMillis());
         }
       }
       case LEASED -> execution.getServices().leases().delete(transaction, createLeaseKey(element));
