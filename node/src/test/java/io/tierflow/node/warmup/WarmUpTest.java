@@ -46,7 +46,11 @@ class WarmUpTest {
       waitUntilCallCount(load, 10_000);
       isThrottled.set(true);
       long startNanos = System.nanoTime();
-      waitUntilCallCount(load, load.getCallCount() + 3_000);
+      // The results of jobs are not throttled. Other calls are about 270 per period of 250 ms.
+      long endCount = load.getCallCount() - load.getJobCount() + 3_000;
+      while (load.getCallCount() - load.getJobCount() < endCount) {
+        Thread.sleep(20);
+      }
 
       // A busy machine only lengthens this.
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
