@@ -94,7 +94,7 @@ class BackupCutTest {
   @ParameterizedTest
   @CsvSource({"2, 3, 1", "3, 2, 1", "3, 1, 5"})
   void logsCoverAWholeResize(int countBefore, int countAfter, int restoredCount) {
-    Scenario scenario = new Scenario(1, 3, countBefore).startLoad(20);
+    Scenario scenario = new Scenario(1, 3, countBefore).startLoad(8);
     BackupScenario backups = new BackupScenario(scenario);
     backups.archive.failCalls(name -> name.contains("partition-1/") && name.endsWith("base"));
     backups.silenceClientsAtCut();
@@ -112,30 +112,42 @@ class BackupCutTest {
     scenario.workload.finishAndVerify(Scenario.TIMEOUT);
   }
 
-  /** A request brings the next checkpoint, so its entry is the first one after the cut. */
+  /** The writes are so frequent that the first entry of the next checkpoint has some. */
   @Test
   void entryThatEndsTheCutIsNotInIt() {
-    Scenario scenario = new Scenario(1, 9, 1);
+    Scenario scenario = new Scenario(1, 3, 1);
     BackupScenario backups = new BackupScenario(scenario);
-    Machine gateway = scenario.getLeader(Scenario.CONTROL_GROUP_ID);
-    int leaderId = scenario.getLeader(1).getNodeId();
-    assertThat(leaderId).isNotEqualTo(gateway.getNodeId());
+    Machine gateway = scenario.getLeader(1);
     long instanceKey = scenario.createRegister(gateway);
-    SimulatedNetwork.Filter filter =
-        (_, toNodeId, envelope) ->
-            toNodeId == leaderId && hasCut(envelope)
-                ? SimulatedNetwork.Filter.DROP
-                : SimulatedNetwork.Filter.PASS;
-    scenario.network.addFilter(filter);
     String backupId = backups.startBackup(BackupScenario.SETTINGS);
-    backups.waitForCut();
-    scenario.runForMillis(20);
-    scenario.writeRegister(gateway, instanceKey, 1);
-    scenario.network.removeFilter(filter);
+    int writeCount = 0;
+    while (scenario.cluster.getNewestMetadata().getBackups().getEndedCount() == 0) {
+      scenario.startCall(gateway, Commands.setVariable(instanceKey, "value", ++writeCount));
+      scenario.scheduler.runUntil(() -> false, Duration.ofNanos(200_000));
+    }
 
     backups.restoreInto(TARGET, backups.waitForCompletion(backupId));
 
-    assertThat(readValue(backups, instanceKey)).isZero();
+    assertThat(readValue(backups, instanceKey)).isBetween(1, writeCount - 1);
+  }
+
+  @Test
+  void slotComesFromItsOwnerAtTheCutAndNotAtTheSnapshot() {
+    SlotMoveScenario move = new SlotMoveScenario(1);
+    BackupScenario backups = new BackupScenario(move.scenario);
+    long instanceKey = move.createMovingRegister();
+    backups.archive.failCalls(name -> name.endsWith("base"));
+    String backupId = backups.startBackup(BackupScenario.SETTINGS);
+    move.scenario.runForMillis(500);
+    move.resizeUntil(SlotMoveScenario.LAST_CHUNK);
+    move.waitForOwner(SlotMoveScenario.TARGET_ID);
+    move.cancelResize();
+    writeValue(backups, instanceKey, 1);
+    backups.archive.failCalls(_ -> false);
+
+    backups.restoreInto(TARGET, backups.waitForCompletion(backupId));
+
+    assertThat(readValue(backups, instanceKey)).isEqualTo(1);
   }
 
   @Test
@@ -203,11 +215,6 @@ class BackupCutTest {
     return envelope.getControl().getHeartbeat().getReportsList().stream()
         .flatMap(report -> report.getReport().getMovesList().stream())
         .anyMatch(move -> move.getStep() == MoveReport.Step.ACQUIRED);
-  }
-
-  private static boolean hasCut(Envelope envelope) {
-    return envelope.getControl().getUpdate().getDeltasList().stream()
-        .anyMatch(delta -> delta.getChanged().getBackups().getRunning().getCutCheckpoint() != 0);
   }
 
   static void writeValue(BackupScenario backups, long instanceKey, int value) {

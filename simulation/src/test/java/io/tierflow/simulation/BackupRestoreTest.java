@@ -169,6 +169,7 @@ class BackupRestoreTest {
   @Test
   void laterKeysExceedThoseOfEveryEarlierCluster() {
     Backup backup = backups.createBackup();
+    scenario.runForMillis(60_000);
     List<Long> instanceCounters = new ArrayList<>();
     List<Long> definitionKeys = new ArrayList<>();
     for (int generation = 0; generation < 3; generation++) {
