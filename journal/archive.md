@@ -1,6 +1,6 @@
 # The stores and the format of backups
 
-The `archive` module has the two stores and the stored format. No node uses it yet, and it is not in the package.
+This was the first format, which no release had. [The finished design](backup.md) keeps the two stores and the manifest, and replaces the chunks of table files.
 
 ## Problem
 
@@ -31,7 +31,7 @@ Against SeaweedFS 4.18, 20 races of 8 conditional writes took 128 s. The guess t
 they took 131 s. Each race had exactly one winner. Amazon's own service was not tested; it can answer 409 to a concurrent conditional write, which is
 an `IOException` here, and safe to repeat.
 
-## Missing
+## Missing at that time
 
 - The writers of bases and segments, the encoding of a segment, and the restore.
 - Parsing a location, and the source of credentials.

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  */
 public final class ArchiveClient {
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long SLOW_CALL_SECONDS = 20;
 
   /** Blocking work, which must be safe to repeat. */
   public interface Call<T> {
@@ -32,6 +34,7 @@ public final class ArchiveClient {
   private final Executor pool;
   private final Supplier<BackupRepository> repositories;
   private final Map<Call<?>, String> failureByCall = new LinkedHashMap<>();
+  private final Map<Call<?>, Long> startNanosByCall = new HashMap<>();
   private volatile boolean isClosed;
 
   ArchiveClient(EventLoop loop, Executor pool, Supplier<BackupRepository> repositories) {
@@ -55,10 +58,14 @@ public final class ArchiveClient {
   }
 
   public <T> void callOnce(Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
+    startNanosByCall.put(call, loop.getMonotonicNanos());
     pool.execute(() -> {
       if (!isClosed) {
         Runnable continuation = runCall(call, onSuccess, onFailure);
-        loop.execute(() -> runUnlessClosed(continuation));
+        loop.execute(() -> {
+          startNanosByCall.remove(call);
+          runUnlessClosed(continuation);
+        });
       }
     });
   }
@@ -81,9 +88,13 @@ public final class ArchiveClient {
     loop.schedule(delayNanos, () -> runUnlessClosed(task));
   }
 
-  /** Returns the last failure of a call that is being repeated, or the empty string. */
+  /** Returns why a call is being repeated or takes long, or the empty string. */
   public String getFailure() {
-    return failureByCall.values().stream().findFirst().orElse("");
+    long slowNanos = loop.getMonotonicNanos() - SECONDS.toNanos(SLOW_CALL_SECONDS);
+    boolean isSlow = startNanosByCall.values().stream().anyMatch(nanos -> nanos < slowNanos);
+    return failureByCall.values().stream()
+        .findFirst()
+        .orElse(isSlow ? "the store has not answered for %d s".formatted(SLOW_CALL_SECONDS) : "");
   }
 
   public boolean isClosed() {

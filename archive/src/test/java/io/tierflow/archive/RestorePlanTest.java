@@ -1,5 +1,23 @@
 package io.tierflow.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.PartitionBackup;
+import io.tierflow.archive.schema.StoredObject;
+import io.tierflow.archive.store.DirectoryStore;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class RestorePlanTest {
   @TempDir Path directory;
 
@@ -31,11 +49,18 @@ class RestorePlanTest {
     assertThat(plan.steps()).hasSize(1);
     assertThat(plan.steps().getFirst().readMutations(files).getMutationsList())
         .containsExactly(
-            createPut(10), createPut(19), createPut(30), createDeletion(15, 20), createDeletion(30, 35));
+            createPut(10),
+            createPut(19),
+            createPut(30),
+            createDeletion(15, 20),
+            createDeletion(30, 35));
   }
 
   private static Mutation createPut(int slot) {
-    return Mutation.newBuilder().setKey(StorageKeys.getPrefix(slot)).setValue(ByteString.EMPTY).build();
+    return Mutation.newBuilder()
+        .setKey(StorageKeys.getPrefix(slot))
+        .setValue(ByteString.EMPTY)
+        .build();
   }
 
   private static Mutation createDeletion(int start, int end) {

@@ -55,8 +55,8 @@ final class BackupCommand {
         names = "--rate",
         paramLabel = "MIB",
         description =
-            "MiB per second that each node copies. Down to 1/8 while requests wait. Default: 48.")
-    int mebibytesPerSecond = 48;
+            "MiB per second that each node copies. Down to 1/8 while requests wait. Default: 24.")
+    int mebibytesPerSecond = 24;
 
     BackupSettings toSettings() {
       if (mebibytesPerSecond < 1 || (keepCount != null && keepCount < 1)) {

@@ -98,6 +98,9 @@ final class RestoreCommand implements Callable<Integer> {
       @Option(names = "--json", description = "Print one JSON object.") boolean printsResultJson,
       @Mixin ConnectionOptions finishConnection)
       throws InterruptedException {
+    if (!command.commandLine().getParseResult().matchedOptions().isEmpty()) {
+      throw new ParameterException(command.commandLine(), "The options must follow 'finish'");
+    }
     try (AdminClient client = finishConnection.openClient()) {
       client.submitOperation(
           ControlRequest.newBuilder().setFinishRestore(Empty.getDefaultInstance()));
@@ -116,7 +119,7 @@ final class RestoreCommand implements Callable<Integer> {
                   : "The cluster serves backup %s, after a downtime of %d s. It has no backup schedule yet"
                       .formatted(
                           restore.getBackupId(),
-                          (restore.getFinishMillis() - restore.getCutMillis()) / 1000));
+                          Math.max(0, restore.getFinishMillis() - restore.getCutMillis()) / 1000));
     }
   }
 

@@ -15,6 +15,7 @@ import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

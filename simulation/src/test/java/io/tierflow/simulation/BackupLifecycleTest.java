@@ -3,24 +3,33 @@ package io.tierflow.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.Manifests;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -114,6 +123,77 @@ class BackupLifecycleTest {
     backups.archive.failCalls(_ -> false);
     backups.createBackup();
     assertOnlyListedFiles();
+  }
+
+  @Test
+  void failureNamesAStoreThatDoesNotAnswer() {
+
+    String backupId = backups.startBackup(BackupScenario.SETTINGS);
+    scenario.cluster.waitUntil(
+        "the marker", () -> backups.getRunningBackup().getIsPrepared(), Scenario.TIMEOUT);
+    backups.archive.setLatency(Latency.ofMillis(100_000, 200_000));
+
+    assertThat(backups.waitForOutcome(backupId).getFailure())
+        .contains("the store has not answered");
+  }
+
+  @Test
+  void partitionBeginsAgainInsteadOfHoldingTheLogOfASlowStore() {
+    long instanceKey = scenario.createRegister();
+    Set<String> attemptNames = new HashSet<>();
+    backups.archive.failCalls(name -> {
+      if (name.endsWith("base")) {
+        attemptNames.add(name.replaceAll("-\\d+-base", ""));
+      }
+      return name.endsWith("base") || name.endsWith("log");
+    });
+    String backupId = backups.startBackup(BackupScenario.SETTINGS);
+    for (int value = 1; value <= 80; value++) {
+      ObjectNode variables =
+          Commands.createVariables("").put("value", value).put("text", "a".repeat(1 << 20) + value);
+      SlotMoveScenario.requireOk(
+          backups.sendRequest(Commands.setVariables(instanceKey, variables)));
+    }
+    scenario.runForMillis(1_000);
+    assertThat(attemptNames).hasSize(2);
+    backups.archive.failCalls(_ -> false);
+
+    backups.restoreInto(ClusterSettings.createDefault(3, 1), backups.waitForCompletion(backupId));
+
+    assertThat(BackupCutTest.readValue(backups, instanceKey)).isEqualTo(80);
+  }
+
+  /** A leader removes the dictionaries of release 0.2.0 only from the start of its term. */
+  @Test
+  void restoredValuesNeedNoDictionary() {
+    MutationBatch.Builder batch = MutationBatch.newBuilder();
+    batch
+        .addMutationsBuilder()
+        .setKey(ByteString.fromHex("ff01640001"))
+        .setValue(ByteString.copyFromUtf8("dictionary"));
+    // The LZ4 marker, dictionary 1, the size 2, and two literals.
+    batch
+        .addMutationsBuilder()
+        .setKey(RecordKind.RESULT.createKey(Keys.createKey(0, 1)))
+        .setValue(ByteString.fromHex("fe0000010002206162"));
+    scenario.runForMillis(1_000);
+    long appliedIndex = scenario.getLeader(1).getNode().findReplica(1).appliedIndex();
+    for (Machine machine : scenario.cluster.getMachines()) {
+      machine.ignoreStoreWritesUpTo(Map.of(1, appliedIndex));
+      machine.getDisk().getState().openStore(1).write(List.of(batch.build()));
+    }
+
+    backups.restoreInto(ClusterSettings.createDefault(3, 1), backups.createBackup());
+
+    assertThat(
+            backups
+                .getCluster()
+                .getMachine(0)
+                .getDisk()
+                .getState()
+                .openStore(1)
+                .get(batch.getMutations(1).getKey()))
+        .isEqualTo(ByteString.copyFromUtf8("ab"));
   }
 
   @Test

@@ -154,7 +154,7 @@ final class BackupRun {
         + Stream.concat(Stream.of(archive.getFailure()), failures)
             .filter(failure -> !failure.isEmpty())
             .findFirst()
-            .map(failure -> "; retrying after " + failure)
+            .map(failure -> "; " + failure)
             .orElse("");
   }
 

@@ -287,7 +287,7 @@ public final class RestoreCoordinator {
                   : bytes + " loaded";
           default -> "loaded, waiting for 'tierflow restore finish'";
         };
-    return step + findFailure().map(failure -> "; retrying after " + failure).orElse("");
+    return step + findFailure().map(failure -> "; " + failure).orElse("");
   }
 
   private Optional<String> findFailure() {

@@ -1,0 +1,88 @@
+# Backup and restore
+
+## Problem
+
+A lost majority or a bad command lost everything. A backup must be one consistent state of all groups, taken while they commit, move slots and
+fail over, and it must restore into a cluster of another shape. The [checkpoint number](checkpoint-number.md) defines the cuts. What was missing was
+a way to get each partition's state at one, and into other partitions.
+
+## What a backup holds
+
+| Option | Verdict |
+| --- | --- |
+| RocksDB's files and the Raft log, as first designed and [half built](archive.md) | Rejected. A restore must rebuild every source partition in a scratch store, on one machine with the disk for it, and then stream the slots. The format ties backups to a RocksDB release, and the log needs a new retention rule in Raft. Its one gain, skipping unchanged files, is lost under load, where compaction rewrites whole stores |
+| A snapshot exactly at the cut | Rejected. The next number can arrive with any request, before the metadata that announces the backup, so a partition would need a snapshot at every checkpoint. Each flushes its write buffer |
+| **Records in key order from a snapshot, and the committed mutations since** | Chosen. It is what a slot move does. A new partition reads only the objects of its slots, straight from the store, and all partitions load in parallel. Raft is unchanged |
+
+Objects are named per backup instead of by their digests. Shared chunks made retention a garbage collection that races with running backups; now it deletes a directory.
+
+Values keep their stored form, so neither side decompresses them on an event loop. Zstandard at level 1 over each object still gives 224 MB for 595 MB, because the
+values are compressed one by one. It runs on the archive's threads, which used 6 ms per MB with the digests and the writes. A whole backup took 14 ms of CPU time per MB.
+The first default rate of 48 MiB/s was therefore two thirds of a core, and is now 24.
+
+## Who copies
+
+A replica could copy whatever its role, from the writes of its store, and would survive a change of leader. But it needs its own assignment and reports.
+The leader has both, and a commit listener. Its price is that a failover repeats that partition's snapshot, and the return of the leadership does so again.
+The other partitions only extend their logs, because the cut is chosen last.
+
+## Rules of the cut
+
+| Rule | Patch |
+| --- | --- |
+| A partition is its snapshot and the mutations up to its last entry with the cut's number, with the directory of that entry | `backup-log`, `backup-cut-end`, `backup-directory` |
+| The snapshot is not later than the cut. A new leader's can be, and then the cut is replaced | `backup-base-in-cut` |
+| A cut is replaced if one of its partitions retires before it has delivered. So no backup depends on a partition's end | `backup-retired-partition` |
+| Nothing is reclaimed from the cut until the deployments are stored | `backup-reclamation` |
+| A partition that retains definitions stores them | `backup-retained-definitions` |
+| A slot comes from the owner or the released copy with the highest epoch, and only from that | `restore-released-copy`, `restore-owner-first`, `restore-slot-filter` |
+| The new cluster is empty, and its purge watermark starts again | `restore-empty-check`, `restore-watermark` |
+| Keys and checkpoints continue from the time, and no slot's time goes back | `restore-key-counter`, `restore-definition-keys`, `restore-checkpoint`, `restore-slot-time` |
+
+Four of the first 17 patches survived their tests or ran into a timeout. I had expected a request that brings the next number to share its entry with that number, but the header's write is
+proposed first; the test now writes every 200 µs. A new cluster had raised its own checkpoint past the old one's by waiting. The clipping of range deletions matters only for adjacent
+slots in one order of the partitions, and has a unit test instead.
+
+## Restoring
+
+The design made the archive the source of a handoff. That needs a sender, acknowledgements and epochs, for slots that the new partitions own already. Instead each stops
+serving, and appends the records to its own log with its position. The pause is in the header, with the restore's id, because a new leader with stale metadata would otherwise serve
+half a restore, or load a finished one again.
+
+Every object is read twice. Without the first pass, a damaged file would leave a cluster that holds part of a backup and can only be erased. It took 2 of 15 s.
+
+The time since the backup is a [downtime that nothing has measured](verified-downtime.md), and `restore finish` is the operator's confirmation. The uptime offsets
+describe the old machines, so only slots' records, and from the headers only counters and time offsets, are taken.
+
+## Keys
+
+The old cluster gave out keys after the cut, and the same backup can be restored twice. A margin above the backup's counter fails the second case: both restores start at the same key.
+So the counter is the time since 2024, at 2^19 a second, which lasts until 2054. An instance takes up to 128 counters, hence the limit of 4,000 instances a second per restored partition.
+
+The design added 2^20 to the keys of definitions, which has the same flaw, and their 28 bits have no room for a time. But a counter below 2^28 is unused in every slot, so the slot's 14 bits
+take the high part of the time.
+
+I first refused a finish at a time before the backup's. One wrong clock at the backup would then have blocked its restore for as long as the error. Times now come from the voters' agreed clock,
+and only one outside 2024 to 2054 is refused.
+
+## Tests
+
+`RandomBackupTest` needs clients whose knowledge matches the cut. From the first message with a cut on, their calls still run but get no result, so the source changes after the cut
+while all that they know is in it. They then move to the restored cluster and finish their cases, with every existing check. `RestoreOracle` also compares the restored records with
+copies of the source's stores, which it takes from the applied entries.
+
+The simulator's store needs no directory, so only the first real run showed that the first backup looked for its manifest before it had created the directory. A stopped S3 server failed a backup after 60 s,
+with no failed call in 48,000, but the failure named no cause, because no call had returned. A call that takes 20 s is now reported.
+
+## Cost without a backup
+
+A few field reads per partition and tick, and one per call in the gateway. The header and the metadata get no byte until the first backup, and an idle cluster writes no further entry (`CheckpointTest`).
+The latency during a backup is not measured, and the restore only on [three shared cores](../docs/backup.md#speed), where compilers took 7 of one node's first 24 s of CPU time.
+
+## For the log archive and the standby
+
+- `LogUpload` already ends its objects where the checkpoint rises, and knows the header and the directory there. An archive stores those with each object, and never closes the upload.
+- Across a failover it must continue from the Raft log, or take a new base. The first needs the index in each object, and a bound in the log's retention.
+- A cut can no longer be replaced then, so a partition must store its end before it retires, and deployments must be stored as they commit.
+- `RestorePlan` takes a slot from one partition for the whole log. That holds for any single cut, so a restore to a point in time needs only another manifest. A standby must follow slots between partitions.
+- A standby is a restore that stays in `LOADING`, and `SlotLoader`'s position is what it would commit.
