@@ -33,7 +33,10 @@ final class SendQueue {
 
   /** Returns false, and drops {@code envelope}, if the queue is full. */
   boolean offerEnvelope(Envelope envelope) {
-    Envelope content = envelope.hasRelayed() ? envelope.getRelayed().getEnvelope() : envelope;
+    Envelope content = envelope;
+    while (content.hasRelayed()) {
+      content = content.getRelayed().getEnvelope();
+    }
     if ((content.hasHeartbeat() || content.hasHealthProbe() || content.hasLinkReport())
         && envelope.getSerializedSize() <= FrameType.MAX_PAYLOAD_BYTES) {
       if (heartbeats.size() == MAX_HEARTBEAT_COUNT) {

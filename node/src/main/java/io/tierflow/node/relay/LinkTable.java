@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,14 @@ final class LinkTable {
     return !wasHeard;
   }
 
+  /** A report that another node has relayed says nothing about the link to {@code nodeId}. */
+  void mergeRelayedReport(int nodeId, LinkReport report) {
+    Link link = linksByNodeId.get(nodeId);
+    if (link != null) {
+      link.linkedNodeIds = report.getLinkedNodeIdsList();
+    }
+  }
+
   /** Returns a report without the field that depends on its receiver. */
   LinkReport.Builder createReport() {
     LinkReport.Builder report = LinkReport.newBuilder();
@@ -95,12 +104,15 @@ final class LinkTable {
     return link != null && link.isCut();
   }
 
-  /** Starts the search after {@code targetId}, so that the routes of a node use several relays. */
-  @Nullable Integer findRelayId(int targetId) {
+  /**
+   * Returns a peer that satisfies {@code isReachable} and has a link to {@code targetId}. Starts the
+   * search after {@code targetId}, so that the routes of a node use several relays.
+   */
+  @Nullable Integer findRelayId(int targetId, IntPredicate isReachable) {
     return Stream.of(linksByNodeId.tailMap(targetId, false), linksByNodeId.headMap(targetId))
         .flatMap(links -> links.entrySet().stream())
         .filter(
-            entry -> !entry.getValue().isCut() && entry.getValue().linkedNodeIds.contains(targetId))
+            entry -> isReachable.test(entry.getKey()) && entry.getValue().linkedNodeIds.contains(targetId))
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);

@@ -9,16 +9,20 @@ import io.tierflow.protocol.schema.RelayedEnvelope;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import io.tierflow.runtime.ProcessVerifier;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends through one other member while the direct link to a member is cut.
+ * Sends through another member while the direct link to a member is cut. If the link to that relay
+ * is cut too, the relayed envelope is itself relayed.
  *
  * <p>A relayed envelope has the guarantee of a connection: it passes only between two processes of
  * which each has verified the other. If a node cannot dial its peer, the relay does that for it.
@@ -70,7 +74,12 @@ public final class RelayNetwork implements Network {
 
   @Override
   public void send(int nodeId, Envelope envelope) {
-    Route route = routesByNodeId.get(nodeId);
+    send(routesByNodeId, nodeId, envelope);
+  }
+
+  /** The routes of one update form no cycle. */
+  private void send(Map<Integer, Route> routes, int nodeId, Envelope envelope) {
+    Route route = routes.get(nodeId);
     if (route == null || route.targetProcessId() == 0) {
       direct.send(nodeId, envelope);
       return;
@@ -82,7 +91,7 @@ public final class RelayNetwork implements Network {
             .setTargetNodeId(nodeId)
             .setTargetProcessId(route.targetProcessId())
             .setEnvelope(envelope);
-    direct.send(route.relayId(), Envelope.newBuilder().setRelayed(relayed).build());
+    send(routes, route.relayId(), Envelope.newBuilder().setRelayed(relayed).build());
   }
 
   @Override
@@ -108,8 +117,17 @@ public final class RelayNetwork implements Network {
 
   /** Takes an envelope that has arrived on the direct link from {@code fromNodeId}. */
   public void onMessage(int fromNodeId, Envelope envelope) {
+    if (envelope.hasLinkReport()) {
+      onLinkReport(fromNodeId, envelope.getLinkReport());
+    } else {
+      dispatchEnvelope(fromNodeId, envelope);
+    }
+  }
+
+  /** {@code envelope} has come from {@code fromNodeId}, directly or through a relay. */
+  private void dispatchEnvelope(int fromNodeId, Envelope envelope) {
     switch (envelope.getBodyCase()) {
-      case LINK_REPORT -> onLinkReport(fromNodeId, envelope.getLinkReport());
+      case LINK_REPORT -> links.mergeRelayedReport(fromNodeId, envelope.getLinkReport());
       case RELAYED -> onRelayed(fromNodeId, envelope);
       case PROCESS_CHECK -> onProcessCheck(fromNodeId, envelope.getProcessCheck());
       default -> deliverEnvelope(fromNodeId, envelope);
@@ -134,8 +152,8 @@ public final class RelayNetwork implements Network {
       if (route.targetProcessId() == 0) {
         requestProcessCheck(route.relayId(), nodeId);
       } else {
-        // Makes the target verify this process, even if it has only messages to receive.
-        send(nodeId, Envelope.getDefaultInstance());
+        // This also makes the target verify this process, even if it has only messages to receive.
+        send(nodeId, Envelope.newBuilder().setLinkReport(links.createReport()).build());
       }
     });
     start();
@@ -156,20 +174,41 @@ public final class RelayNetwork implements Network {
   }
 
   private void updateRoutes() {
-    Map<Integer, Route> routes = new TreeMap<>();
+    Map<Integer, Route> routes = computeRoutes();
     for (int nodeId : links.getPeerIds()) {
-      Route previous = routesByNodeId.get(nodeId);
-      Integer relayId = links.isCut(nodeId) ? links.findRelayId(nodeId) : null;
-      if (relayId != null) {
-        routes.put(nodeId, new Route(relayId, verifier.getProcessId(nodeId)));
-        if (previous == null) {
-          LOG.warn("The link to node {} is cut; node {} relays its messages", nodeId, relayId);
-        }
-      } else if (previous != null) {
+      Route route = routes.get(nodeId);
+      boolean hadRoute = routesByNodeId.containsKey(nodeId);
+      if (route != null && !hadRoute) {
+        LOG.warn("The link to node {} is cut; node {} relays its messages", nodeId, route.relayId());
+      } else if (route == null && hadRoute) {
         LOG.info("The messages for node {} are no longer relayed", nodeId);
       }
     }
     routesByNodeId = routes;
+  }
+
+  /** A breadth-first search, so that each route has the fewest relays. */
+  private Map<Integer, Route> computeRoutes() {
+    Map<Integer, Route> routes = new TreeMap<>();
+    List<Integer> unlinkedIds = getUnlinkedNodeIds();
+    IntPredicate isReachable = nodeId -> !links.isCut(nodeId);
+    while (true) {
+      Set<Integer> reachedIds = new HashSet<>();
+      for (int nodeId : unlinkedIds) {
+        Integer relayId = routes.containsKey(nodeId) ? null : links.findRelayId(nodeId, isReachable);
+        if (relayId != null) {
+          Route route = new Route(relayId, verifier.getProcessId(nodeId));
+          routes.put(nodeId, route);
+          if (route.targetProcessId() != 0) {
+            reachedIds.add(nodeId);
+          }
+        }
+      }
+      if (reachedIds.isEmpty()) {
+        return routes;
+      }
+      isReachable = reachedIds::contains;
+    }
   }
 
   private void onRelayed(int fromNodeId, Envelope envelope) {
@@ -185,11 +224,13 @@ public final class RelayNetwork implements Network {
       }
     } else if (relayed.getSourceProcessId() != verifier.getProcessId(sourceId)) {
       // Only the envelope of each tick causes a check, which limits the relay's dials.
-      if (relayed.getEnvelope().getBodyCase() == Envelope.BodyCase.BODY_NOT_SET) {
-        requestProcessCheck(fromNodeId, sourceId);
+      if (relayed.getEnvelope().hasLinkReport()) {
+        // Only the relay of this node's own route is certain to have a link to the source.
+        Route route = routesByNodeId.get(sourceId);
+        requestProcessCheck(route == null ? fromNodeId : route.relayId(), sourceId);
       }
     } else if (relayed.getTargetProcessId() == localProcessId) {
-      deliverEnvelope(sourceId, relayed.getEnvelope());
+      dispatchEnvelope(sourceId, relayed.getEnvelope());
     }
   }
 
@@ -216,7 +257,7 @@ public final class RelayNetwork implements Network {
   }
 
   private void sendProcessCheck(int nodeId, ProcessCheck.Builder check) {
-    direct.send(nodeId, Envelope.newBuilder().setProcessCheck(check).build());
+    send(nodeId, Envelope.newBuilder().setProcessCheck(check).build());
   }
 
   private boolean isPeer(int nodeId) {
