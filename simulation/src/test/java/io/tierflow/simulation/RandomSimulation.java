@@ -36,7 +36,12 @@ final class RandomSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(RandomSimulation.class);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
   private static final List<FaultType> DISK_LOSSES =
-      List.of(FaultType.WIPE, FaultType.ROLLBACK, FaultType.CORRUPTION, FaultType.RETURN_TO_TOKEN);
+      List.of(
+          FaultType.WIPE,
+          FaultType.ROLLBACK,
+          FaultType.CORRUPTION,
+          FaultType.RETURN_TO_TOKEN,
+          FaultType.TAKEOVER);
 
   /** What a passed run did. {@code resized} is whether a resize completed at least one move. */
   record Summary(
@@ -101,8 +106,11 @@ final class RandomSimulation {
   }
 
   /** {@code overrideSettings} changes the settings that {@code seed} selects. */
-  static Summary runSeedWithSettings(long seed, UnaryOperator<ClusterSettings> overrideSettings) {
-    return new RandomSimulation(seed, List.of(), CaseType.values(), overrideSettings)
+  static Summary runSeedWithSettings(
+      long seed,
+      List<FaultType> requiredFaultTypes,
+      UnaryOperator<ClusterSettings> overrideSettings) {
+    return new RandomSimulation(seed, requiredFaultTypes, CaseType.values(), overrideSettings)
         .run(Commands.deployModels(Workload.PROCESS_IDS, ""));
   }
 
@@ -164,7 +172,9 @@ final class RandomSimulation {
       RandomGenerator random, List<FaultType> requiredFaultTypes) {
     List<FaultType> faultTypes =
         selectSubset(
-            random, FaultType.values(), random.nextDouble(random.nextBoolean() ? 0.15 : 0.5));
+            random,
+            FaultType.getSelectableTypes(),
+            random.nextDouble(random.nextBoolean() ? 0.15 : 0.5));
     faultTypes.addAll(requiredFaultTypes);
     if (faultTypes.contains(FaultType.TIME_LEAP)) {
       // A duplicate that arrives after the request retention is beyond every guarantee.

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("simulation")
 class ReplayTest {
-  private static final List<FaultType> ALL_FAULT_TYPES = List.of(FaultType.values());
+  private static final List<FaultType> ALL_FAULT_TYPES = List.of(FaultType.getSelectableTypes());
 
   /** The trace hash covers the time of every event, every store's contents and every answer. */
   @ParameterizedTest

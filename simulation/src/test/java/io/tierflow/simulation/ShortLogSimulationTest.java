@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.storage.log.LogSettings;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -11,8 +12,8 @@ class ShortLogSimulationTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    new SeedRunner(
-            seed -> RandomSimulation.runSeedWithSettings(seed, ShortLogSimulationTest::shortenLog))
+    new SeedRunner(seed ->
+        RandomSimulation.runSeedWithSettings(seed, List.of(), ShortLogSimulationTest::shortenLog))
         .runSeeds(
             SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-16")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));

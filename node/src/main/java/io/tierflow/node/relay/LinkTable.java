@@ -105,14 +105,14 @@ final class LinkTable {
   }
 
   /**
-   * Returns a peer that satisfies {@code isReachable} and has a link to {@code targetId}. Starts the
-   * search after {@code targetId}, so that the routes of a node use several relays.
+   * Returns a peer that satisfies {@code isReachable} and has a link to {@code targetId}. Starts
+   * the search after {@code targetId}, so that the routes of a node use several relays.
    */
   @Nullable Integer findRelayId(int targetId, IntPredicate isReachable) {
     return Stream.of(linksByNodeId.tailMap(targetId, false), linksByNodeId.headMap(targetId))
         .flatMap(links -> links.entrySet().stream())
-        .filter(
-            entry -> isReachable.test(entry.getKey()) && entry.getValue().linkedNodeIds.contains(targetId))
+        .filter(entry ->
+            isReachable.test(entry.getKey()) && entry.getValue().linkedNodeIds.contains(targetId))
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);

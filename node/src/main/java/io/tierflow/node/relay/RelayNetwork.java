@@ -179,7 +179,8 @@ public final class RelayNetwork implements Network {
       Route route = routes.get(nodeId);
       boolean hadRoute = routesByNodeId.containsKey(nodeId);
       if (route != null && !hadRoute) {
-        LOG.warn("The link to node {} is cut; node {} relays its messages", nodeId, route.relayId());
+        LOG.warn(
+            "The link to node {} is cut; node {} relays its messages", nodeId, route.relayId());
       } else if (route == null && hadRoute) {
         LOG.info("The messages for node {} are no longer relayed", nodeId);
       }
@@ -195,7 +196,8 @@ public final class RelayNetwork implements Network {
     while (true) {
       Set<Integer> reachedIds = new HashSet<>();
       for (int nodeId : unlinkedIds) {
-        Integer relayId = routes.containsKey(nodeId) ? null : links.findRelayId(nodeId, isReachable);
+        Integer relayId =
+            routes.containsKey(nodeId) ? null : links.findRelayId(nodeId, isReachable);
         if (relayId != null) {
           Route route = new Route(relayId, verifier.getProcessId(nodeId));
           routes.put(nodeId, route);

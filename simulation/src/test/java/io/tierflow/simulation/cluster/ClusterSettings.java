@@ -150,6 +150,11 @@ public record ClusterSettings(
             tuning.loopPeriodNanos));
   }
 
+  public ClusterSettings withNodeCount(int count) {
+    return new ClusterSettings(
+        count, partitionCount, replicationFactor, zoneCount, networkLatency, diskLatency, tuning);
+  }
+
   public ClusterSettings withReplicationFactor(int factor) {
     return new ClusterSettings(
         nodeCount, partitionCount, factor, zoneCount, networkLatency, diskLatency, tuning);

@@ -154,7 +154,7 @@ final class DiskFaults {
     }
   }
 
-  private static void damageDisk(
+  static void damageDisk(
       FaultInjector injector, Machine machine, String description, Runnable damage) {
     if (injector.damage.tryBeginDamage(machine)) {
       ProcessFaults.stopMachine(

@@ -2,6 +2,7 @@ package io.tierflow.simulation.fault;
 
 import io.tierflow.protocol.schema.Envelope.BodyCase;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Everything that can happen to a cluster in a random run. */
 public enum FaultType {
@@ -52,12 +53,18 @@ public enum FaultType {
   RESIZE_ACTION(OperatorActions::steerResize),
   ADD_NODE(OperatorActions::addNode),
   DRAIN_NODE(OperatorActions::drainNode),
-  REMOVE_NODE(OperatorActions::removeNode);
+  REMOVE_NODE(OperatorActions::removeNode),
+  TAKEOVER(TakeoverFaults::replaceVoter);
 
   private final Consumer<FaultInjector> injection;
 
   FaultType(Consumer<FaultInjector> injection) {
     this.injection = injection;
+  }
+
+  /** Returns the types that a seed can select. A takeover needs a cluster of five nodes. */
+  public static FaultType[] getSelectableTypes() {
+    return Stream.of(values()).filter(type -> type != TAKEOVER).toArray(FaultType[]::new);
   }
 
   void inject(FaultInjector injector) {
