@@ -31,7 +31,7 @@ These rules concern only availability:
 | A demoted replica campaigns too | `demoted-campaigns` | No leader, if the lost leader's last entry reached only that replica |
 | A grant is requested only with new pre-votes of a majority | `pre-votes` | B reboots while C is down, A requests a grant, and B then waits for C: the outage that demotion exists to remove |
 | A leader below the granted term enters it, and campaigns again | `unused-grant` | An unused grant makes every later reboot wait for C |
-| A leader resigns if only a stalled voter keeps it in office, and that voter refuses pre-votes | `stalled-voter`, `stalled-pre-vote` | No promotion commits, and no takeover starts |
+| A leader resigns if only a stalled voter keeps it in its role, and that voter refuses pre-votes | `stalled-voter`, `stalled-pre-vote` | No promotion commits, and no takeover starts |
 
 ## Options
 
@@ -81,6 +81,12 @@ Both have the rules as the option `arbiter`. [`models/freshness-token.cpp`](mode
 | --- | --- |
 | Exhaustive, three replicas, delayed messages: 3 terms and 1 rollback; 2 terms, 1 rollback and 1 write; 1 term, 2 rollbacks and 1 change | Safe: 3,175,569; 1,622,900; 1,083,203 states |
 | The same with availability: 1 term, 1 rollback, 1 restart | Safe and available: 13,512,791 states |
+| Exhaustive with the token, three replicas: 2 elections, 1 restore | Safe: 2,611,491 states |
+| Walks with the token, moves and replacements: three replicas, five with one and two demoted, three with two spare nodes; 3 million each | Safe in 6.2 million takeovers, 5.7 million admissions by witnesses and 4.9 million by token |
+| The same where only some demotions are arbitrated: 1 million walks | Safe, in only 8,809 takeovers |
+| Walks with delayed messages and wipes: three replicas, and five with one and two demoted; 200,000 each, and 20,000 or more with availability | Safe and available |
+
+Three exhaustive cases with a move, and one with five replicas (43 million states), had not ended after 400 to 500 s on a busy machine. For moves and for five replicas, the evidence is the walks.
 
 Not modelled: the stalled voter, the leader's reaction to an unused grant, snapshots, and `continue-without` in an arbitrated configuration.
 The availability check excludes a replica whose admission reported a longer log of the lost voter. That wait follows any admission, and ends when a survivor has the entry.
@@ -89,8 +95,9 @@ The availability check excludes a replica whose admission reported a longer log 
 
 - I first let any entry of the granted term exclude a takeover, since a log with it has that leader's configuration. That ignores an *earlier* takeover's configuration, which can still win.
 - I first reused the admission of `continue-without`, which accepts a replica that is demoted in either set of a joint configuration. That is safe only with the operator's statement about disks.
+- No test failed without `stalled-pre-vote`, because the demoted replica's own campaign obtained the grant, so I deleted that rule. With a stalled *leader*, that replica is behind and cannot campaign, and the other voter holds ordinary elections for ever. The rule is back, with that test.
 - The earlier design made the grant exclusive because a demoted replica is admitted without the lost voter. It is enough that no grant precedes that replica's start.
 
 ## Tests
 
-`ArbiterTest` fails under each patch. `TakeoverTest` runs five processes. The simulator's operator no longer runs `continue-without` for an arbitrated group, so each random run requires the takeover.
+`ArbiterTest` fails under each patch. `TakeoverTest` runs five processes. Independent faults led to 5 grants in 300 seeds, so `TakeoverSimulationTest` injects the sequence, and then rolls a survivor back. The simulator's operator no longer runs `continue-without` for an arbitrated group, so each random run requires the takeover.

@@ -45,3 +45,13 @@ a positional read of an open file that fails three times is damage, whatever the
 - Some flipped bits in RocksDB's manifest look like a torn write. The store then opens older than the log's start, and is replaced;
   a sole replica [refuses to start](bugs/manifest-damage-deletes-tables.md).
 - If the leader and a follower are both damaged and no intact replica can lead, commits stop once the follower's backlog is full.
+
+## Why three waits remain
+
+Each has two faults beside a damaged store, and each way to end it gives up the last intact copy of the state.
+
+| Wait | The way out, and why it was not taken |
+| --- | --- |
+| Two stores are damaged, and the third replica is down | The damaged follower could apply entries, as the damaged leader does. Both logs would then be trimmed beyond the only intact store, which could neither catch up nor repair them |
+| A repair outlasts the follower's log, and the third replica is down | The follower could apply entries again. That puts its store ahead of the snapshot, so the repair would restart for as long as the load lasts, with one intact copy. The pause lets it finish |
+| The survivor's store is unreadable, one voter is lost, and the demoted replica is down or beyond the log | No running node has the state. If the demoted one runs within the log, it repairs the survivor after `continue-without` or a [takeover](arbiter.md) |

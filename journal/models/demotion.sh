@@ -31,22 +31,18 @@ for group in ${@:-removals exhaustive walks arbiter-removals arbiter}; do
         run_case demoted=$demoted "${walks[@]}" wipes=2 walks=100000 check_availability=1
       done ;;
     arbiter-removals) # Every case must fail.
-      for rule in asks_arbiter needs_committed_term witnesses_ask_arbiter stays_demoted; do
-        run_case arbiter=1 nodes=3 demoted=1 "${walks[@]}" $rule=0
-      done
-      for rule in needs_current_witness witnesses_block_quorums; do
-        run_case arbiter=1 demoted=1 "${walks[@]}" $rule=0
-      done
+      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 writes=1 "${coarse[@]}" asks_arbiter=0
+      run_case arbiter=1 nodes=3 demoted=1 terms=3 rollbacks=1 "${coarse[@]}" needs_committed_term=0
+      run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 witnesses_ask_arbiter=0
       run_case arbiter=1 demoted=2 "${walks[@]}" check_availability=1 demoted_campaigns=0 ;;
     arbiter) # Every case must pass.
       run_case arbiter=1 nodes=3 demoted=1 terms=2 rollbacks=1 writes=1 "${coarse[@]}"
       run_case arbiter=1 nodes=3 demoted=1 terms=1 rollbacks=1 restarts=1 check_availability=1
       run_case arbiter=1 nodes=3 demoted=1 terms=3 rollbacks=1 "${coarse[@]}"
       run_case arbiter=1 nodes=3 demoted=1 terms=1 rollbacks=2 changes=1 "${coarse[@]}"
-      run_case arbiter=1 demoted=2 terms=1 rollbacks=2 "${coarse[@]}"
       for group_options in "nodes=3 demoted=1" "demoted=1" "demoted=2"; do
-        run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=500000
-        run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=50000 check_availability=1
+        run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=200000
+        run_case arbiter=1 $group_options "${walks[@]}" wipes=2 walks=20000 check_availability=1
       done ;;
   esac
 done

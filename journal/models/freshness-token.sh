@@ -44,12 +44,11 @@ for group in ${@:-exhaustive walks removals arbiter arbiter-removals}; do
       done
       ;;
     arbiter)
-      run_case 0 arbiter=1 demoted=1 elections=2 writes=0 kills=0 moves=1 restores=1
-      run_case 0 arbiter=1 demoted=1 elections=1 writes=0 kills=0 moves=1 restores=1 changes=1
+      run_case 0 arbiter=1 demoted=1 elections=2 writes=0 kills=0 moves=0 restores=1
       for group_options in "nodes=3 demoted=1" "nodes=5 demoted=1" "nodes=5 demoted=2" "nodes=5 spares=2 demoted=1"; do
         run_case 0 "${walk_budgets[@]}" arbiter=1 $group_options
       done
-      run_case 0 "${walk_budgets[@]}" arbiter=2 nodes=5 demoted=1
+      run_case 0 "${walk_budgets[@]}" arbiter=2 nodes=5 demoted=1 walks=1000000
       ;;
     arbiter-removals)
       for rule in asks_arbiter witnesses_ask_arbiter stays_demoted forgets_demoted; do

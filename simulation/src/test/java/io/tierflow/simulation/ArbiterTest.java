@@ -96,17 +96,31 @@ class ArbiterTest {
     verifyTakeover(nodeA);
   }
 
-  @Test
-  void demotedReplicaTakesThePlaceOfAVoterWithAStalledDisk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void demotedReplicaTakesThePlaceOfAVoterWithAStalledDisk(boolean stallsLeader) {
     startWithDemotedC();
     scenario.writeRegister(nodeA, registerKey, 1);
-    nodeB.getNode().process().setDiskStalled(true);
+    (stallsLeader ? nodeA : nodeB).getNode().process().setDiskStalled(true);
     scenario.startCall(nodeA, Commands.setVariable(registerKey, "other", 1));
     scenario.runForMillis(2_000);
 
     nodeC.start();
 
-    verifyTakeover(nodeA);
+    verifyTakeover(nodeC);
+  }
+
+  @Test
+  void demotedReplicaRepairsASurvivorWithAnUnreadableStore() {
+    startCluster(5, 3);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    demoteReplicas(List.of(nodeC));
+    nodeB.stop(Termination.POWER_LOSS);
+    nodeA.getDisk().getState().openStore(PARTITION_ID).simulateDamage(true);
+
+    nodeC.start();
+
+    verifyTakeover(nodeC);
   }
 
   @Test
