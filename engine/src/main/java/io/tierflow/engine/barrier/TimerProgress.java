@@ -238,20 +238,26 @@ public final class TimerProgress {
     if (dueTasks.hasUnprobedSlots()) {
       return 0;
     }
-    return streamInstanceKeys()
-        .filter(isSelected)
-        .mapToLong(this::findFirstDueMillis)
-        .reduce(dueTasks.getHandledBoundMillis(), Math::min);
+    long unfinishedMillis = streamWaitingKeys().filter(isSelected).mapToLong(this::findFirstDueMillis).reduce(dueTasks.getHandledBoundMillis(), Math::min);
+// There can be many steps, and only the few that lower the result need a lookup.
+for (Map.Entry<Long, Long> step : stepsByInstanceKey.entrySet()) {
+long dueMillis = toCalendarMillis(step.getKey(), step.getValue());
+if (dueMillis < unfinishedMillis && isSelected.test(step.getKey())) {
+unfinishedMillis = dueMillis;
+}
+}
+return unfinishedMillis;
   }
 
   /** Has, with repeats, each owner of an unfinished timer that the index has passed. */
   private Stream<Long> streamInstanceKeys() {
-    return Stream.of(
-            stepsByInstanceKey.keySet(),
-            heldInputs.getInstanceKeys(),
-            dueTasks.getDroppedTimers().getFirstKeysByOwner().keySet())
-        .flatMap(Collection::stream);
-  }
+    return Stream.concat(stepsByInstanceKey.keySet().stream(), streamWaitingKeys());
+}
+
+/** Has the owners of the timers that are held or dropped. */
+private Stream<Long> streamWaitingKeys() {
+return Stream.concat(heldInputs.getInstanceKeys().stream(), dueTasks.getDroppedTimers().getFirstKeysByOwner().keySet().stream());
+}
 
   private boolean hasIndexedTimers(int slot, long boundMillis) {
     Collection<KeyValue> entries = dueTasks.getUnfinishedEntries(slot);
