@@ -1,5 +1,6 @@
 package io.tierflow.cli.packaging;
 
+import java.lang.classfile.CodeModel;
 import java.io.IOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
@@ -34,12 +35,16 @@ public final class LambdaCompiler {
               ClassHierarchyResolver.ofResourceParsing(LambdaCompiler.class.getClassLoader())
                   .cached()));
 
-  private final Path root;
+  /** The Apache License requires it of a redistributed library. */
+private static final String MODIFICATION_NOTICE = "Tierflow's build has replaced the capturing lambdas of this jar by equivalent classes.\n";
+
+private final Path root;
 
   /** A generated class joins the nest of its lambda, whose body is a private method. */
   private final Map<ClassDesc, List<ClassDesc>> newMembersByNestHost = new LinkedHashMap<>();
 
   private final Map<ClassDesc, byte[]> changedClasses = new LinkedHashMap<>();
+private int lambdaCount;
 
   private LambdaCompiler(Path root) {
     this.root = root;
@@ -52,7 +57,9 @@ public final class LambdaCompiler {
       for (Path jar : jars) {
         // Closing replaces the jar, if anything was written.
         try (FileSystem contents = FileSystems.newFileSystem(jar)) {
-          compileLambdas(contents.getPath("/"));
+          if (compileLambdas(contents.getPath("/")) > 0) {
+Files.writeString(contents.getPath("/META-INF/MODIFIED.txt"), MODIFICATION_NOTICE);
+}
         }
       }
     }
@@ -66,10 +73,10 @@ public final class LambdaCompiler {
         compiler.replaceLambdas(CLASS_FILES.parse(file));
       }
     }
-    int lambdaCount = 0;
+    
     for (Map.Entry<ClassDesc, List<ClassDesc>> nest : compiler.newMembersByNestHost.entrySet()) {
       compiler.addNestMembers(nest.getKey(), nest.getValue());
-      lambdaCount += nest.getValue().size();
+      
     }
     for (Map.Entry<ClassDesc, byte[]> changed : compiler.changedClasses.entrySet()) {
       List<VerifyError> errors = CLASS_FILES.verify(changed.getValue());
@@ -78,44 +85,49 @@ public final class LambdaCompiler {
       }
       Files.write(compiler.getPath(changed.getKey()), changed.getValue());
     }
-    return lambdaCount;
+    return compiler.lambdaCount;
   }
 
   private void replaceLambdas(ClassModel model) {
-    if (model.findAttribute(Attributes.bootstrapMethods()).isEmpty()) {
-      return;
-    }
-    ClassDesc owner = model.thisClass().asSymbol();
-    ClassDesc nestHost =
-        model
-            .findAttribute(Attributes.nestHost())
-            .map(host -> host.nestHost().asSymbol())
-            .orElse(owner);
-    Map<LambdaSite, ClassDesc> namesBySite = new LinkedHashMap<>();
-    byte[] rewritten =
-        CLASS_FILES.transformClass(
-            model,
-            ClassTransform.transformingMethodBodies((code, element) -> {
-              LambdaSite site =
-                  element instanceof InvokeDynamicInstruction call
-                      ? LambdaSite.findSite(call)
-                      : null;
-              if (site == null) {
-                code.with(element);
-              } else {
-                namesBySite.putIfAbsent(site, owner.nested("$Lambda" + namesBySite.size()));
-                code.invokestatic(
-                    namesBySite.get(site), LambdaSite.FACTORY_NAME, site.factoryType());
-                // The same length keeps the offsets in type annotations valid.
-                code.nop().nop();
-              }
-            }));
-    namesBySite.forEach((site, name) -> {
-      changedClasses.put(owner, rewritten);
-      changedClasses.put(name, site.generateClass(name, nestHost));
-      newMembersByNestHost.computeIfAbsent(nestHost, _ -> new ArrayList<>()).add(name);
-    });
-  }
+Map<LambdaSite, ClassDesc> namesBySite = nameLambdas(model);
+if (namesBySite.isEmpty()) {
+return;
+}
+ClassDesc owner = model.thisClass().asSymbol();
+ClassDesc nestHost = model.findAttribute(Attributes.nestHost()).map(host -> host.nestHost().asSymbol()).orElse(owner);
+changedClasses.put(owner, CLASS_FILES.transformClass(model, ClassTransform.transformingMethodBodies(
+(code, element) -> {
+LambdaSite site = LambdaSite.findSite(element);
+if (site != null && namesBySite.containsKey(site)) {
+code.invokestatic(namesBySite.get(site), LambdaSite.FACTORY_NAME, site.factoryType());
+// The same length keeps the offsets in type annotations valid.
+code.nop().nop();
+} else {
+code.with(element);
+}
+})));
+namesBySite.forEach((site, name) -> {
+changedClasses.put(name, site.generateClass(name, hasNests(model) ? nestHost : null));
+if (hasNests(model)) {
+newMembersByNestHost.computeIfAbsent(nestHost, _ -> new ArrayList<>()).add(name);
+}
+});
+lambdaCount += namesBySite.size();
+}
+
+private static Map<LambdaSite, ClassDesc> nameLambdas(ClassModel model) {
+Map<LambdaSite, ClassDesc> namesBySite = new LinkedHashMap<>();
+if (model.findAttribute(Attributes.bootstrapMethods()).isPresent()) {
+model.methods().stream().flatMap(method -> method.code().stream()).flatMap(CodeModel::elementStream).map(LambdaSite::findSite)
+.filter(site -> site != null && (hasNests(model) || !site.needsNest(model)))
+.forEach(site -> namesBySite.putIfAbsent(site, model.thisClass().asSymbol().nested("$Lambda" + namesBySite.size())));
+}
+return namesBySite;
+}
+
+private static boolean hasNests(ClassModel model) {
+return model.majorVersion() >= ClassFile.JAVA_11_VERSION;
+}
 
   private void addNestMembers(ClassDesc host, List<ClassDesc> newMembers) throws IOException {
     byte[] changed = changedClasses.get(host);

@@ -1,5 +1,12 @@
 package io.tierflow.cli.packaging;
 
+import java.util.stream.Stream;
+import java.lang.classfile.CodeElement;
+import java.lang.reflect.AccessFlag;
+import java.lang.classfile.ClassModel;
+import java.io.Serializable;
+import java.lang.constant.ConstantDesc;
+import java.util.List;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
@@ -24,25 +31,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One capturing lambda or method reference. The components are the arguments of {@link
- * LambdaMetafactory#metafactory}.
+ * LambdaMetafactory#altMetafactory}, which Scala uses. {@code interfaceTypes} includes the bridges.
  */
 record LambdaSite(
     String methodName,
     MethodTypeDesc factoryType,
-    MethodTypeDesc interfaceType,
-    DirectMethodHandleDesc implementation,
-    MethodTypeDesc dynamicType) {
+    List<MethodTypeDesc> interfaceTypes, DirectMethodHandleDesc implementation,
+    MethodTypeDesc dynamicType,
+boolean isSerializable) {
   /** The static method of a generated class that replaces the instruction. */
   static final String FACTORY_NAME = "create";
 
-  private static final ClassDesc METAFACTORY = ClassDesc.of(LambdaMetafactory.class.getName());
+  private static final int FLAGS_INDEX = 3;
+private static final ClassDesc SERIALIZABLE = ClassDesc.of(Serializable.class.getName());
+private static final ClassDesc METAFACTORY = ClassDesc.of(LambdaMetafactory.class.getName());
 
   /**
-   * Returns null unless {@code instruction} captures a value, and needs no primitive conversion.
+   * Returns null unless {@code element} creates a lambda that captures a value, and needs no primitive conversion.
    */
-  static @Nullable LambdaSite findSite(InvokeDynamicInstruction instruction) {
-    if (!instruction.bootstrapMethod().owner().equals(METAFACTORY)
-        || !instruction.bootstrapMethod().methodName().equals("metafactory")
+  static @Nullable LambdaSite findSite(CodeElement element) { if (!(element instanceof InvokeDynamicInstruction instruction) || !instruction.bootstrapMethod().owner().equals(METAFACTORY)
+        || (getFlags(instruction.bootstrapArgs()) & LambdaMetafactory.FLAG_MARKERS) != 0
         || instruction.typeSymbol().parameterCount() == 0) {
       return null;
     }
@@ -50,13 +58,19 @@ record LambdaSite(
         new LambdaSite(
             instruction.name().stringValue(),
             instruction.typeSymbol(),
-            (MethodTypeDesc) instruction.bootstrapArgs().get(0),
+            listInterfaceTypes(instruction.bootstrapArgs()),
             (DirectMethodHandleDesc) instruction.bootstrapArgs().get(1),
-            (MethodTypeDesc) instruction.bootstrapArgs().get(2));
-    return site.findOpcode() != null && site.needsOnlyCasts() ? site : null;
+            (MethodTypeDesc) instruction.bootstrapArgs().get(2),
+(getFlags(instruction.bootstrapArgs()) & LambdaMetafactory.FLAG_SERIALIZABLE) != 0);
+    return site.findOpcode() != null && site.interfaceTypes.stream().allMatch(site::needsOnlyCasts) ? site : null;
   }
 
-  byte[] generateClass(ClassDesc name, ClassDesc nestHost) {
+  /** Returns whether the class needs access to a private method of {@code owner}. */
+boolean needsNest(ClassModel owner) {
+return implementation.owner().equals(owner.thisClass().asSymbol()) && owner.methods().stream().anyMatch(method -> method.flags().has(AccessFlag.PRIVATE) && method.methodName().equalsString(implementation.methodName()));
+}
+
+byte[] generateClass(ClassDesc name, @Nullable ClassDesc nestHost) {
     MethodTypeDesc constructorType = factoryType.changeReturnType(CD_void);
     return ClassFile.of()
         .build(
@@ -64,25 +78,35 @@ record LambdaSite(
             builder -> {
               builder
                   .withFlags(ACC_FINAL | ACC_SYNTHETIC)
-                  .withInterfaceSymbols(factoryType.returnType())
-                  .with(NestHostAttribute.of(nestHost))
+                  .withInterfaceSymbols(isSerializable ? List.of(factoryType.returnType(), SERIALIZABLE) : List.of(factoryType.returnType()))
                   .withMethodBody(
                       INIT_NAME, constructorType, ACC_PRIVATE, code -> storeCaptures(code, name))
                   .withMethodBody(
                       FACTORY_NAME, factoryType, ACC_STATIC, code -> createInstance(code, name))
-                  .withMethodBody(
-                      methodName,
-                      interfaceType,
-                      ACC_PUBLIC,
-                      code -> callImplementation(code, name));
-              for (int index = 0; index < factoryType.parameterCount(); index++) {
+                  ;
+for (MethodTypeDesc type : interfaceTypes) {
+builder.withMethodBody(methodName, type, ACC_PUBLIC, code -> callImplementation(code, name, type));
+}
+              if (nestHost != null) {
+builder.with(NestHostAttribute.of(nestHost));
+}
+for (int index = 0; index < factoryType.parameterCount(); index++) {
                 builder.withField(
                     getFieldName(index), factoryType.parameterType(index), ACC_PRIVATE | ACC_FINAL);
               }
             });
   }
 
-  private @Nullable Opcode findOpcode() {
+  /** Without markers, the flags are followed by the number of bridges and their types. */
+private static List<MethodTypeDesc> listInterfaceTypes(List<ConstantDesc> arguments) {
+return Stream.concat(Stream.of(arguments.getFirst()), arguments.stream().skip(FLAGS_INDEX + 2)).map(MethodTypeDesc.class::cast).distinct().toList();
+}
+
+private static int getFlags(List<ConstantDesc> arguments) {
+return arguments.size() > FLAGS_INDEX ? (Integer) arguments.get(FLAGS_INDEX) : 0;
+}
+
+private @Nullable Opcode findOpcode() {
     return switch (implementation.kind()) {
       case STATIC, INTERFACE_STATIC -> Opcode.INVOKESTATIC;
       case VIRTUAL -> Opcode.INVOKEVIRTUAL;
@@ -91,7 +115,7 @@ record LambdaSite(
     };
   }
 
-  private boolean needsOnlyCasts() {
+  private boolean needsOnlyCasts(MethodTypeDesc interfaceType) {
     for (int index = 0; index < interfaceType.parameterCount(); index++) {
       if (!isCastable(interfaceType.parameterType(index), getImplementationParameter(index))) {
         return false;
@@ -124,7 +148,7 @@ record LambdaSite(
     code.invokespecial(owner, INIT_NAME, factoryType.changeReturnType(CD_void)).areturn();
   }
 
-  private void callImplementation(CodeBuilder code, ClassDesc owner) {
+  private void callImplementation(CodeBuilder code, ClassDesc owner, MethodTypeDesc interfaceType) {
     for (int index = 0; index < factoryType.parameterCount(); index++) {
       code.aload(0).getfield(owner, getFieldName(index), factoryType.parameterType(index));
     }

@@ -1,5 +1,6 @@
 package io.tierflow.cli.packaging;
 
+import java.io.Serializable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.InputStream;
@@ -31,7 +32,7 @@ class LambdaCompilerTest {
       }
     }
 
-    assertThat(LambdaCompiler.compileLambdas(directory)).isEqualTo(8);
+    assertThat(LambdaCompiler.compileLambdas(directory)).isEqualTo(9);
     assertThat(LambdaCompiler.compileLambdas(directory)).isZero();
 
     try (URLClassLoader loader = new URLClassLoader(new URL[] {directory.toUri().toURL()}, null)) {
@@ -65,7 +66,10 @@ class LambdaCompilerTest {
       Greeter greeter = () -> "number " + narrow;
       Function<String, Object> checkedArgument = List.of(1)::contains;
 
-      discardedResult.accept(primitives.applyAsDouble(2, 5));
+      Supplier<Long> serializable = (Supplier<Long> & Serializable) () -> wide;
+
+results.add(serializable instanceof Serializable);
+discardedResult.accept(primitives.applyAsDouble(2, 5));
       results.add(privateMethod.apply("ab"));
       results.add(nested.get().get());
       results.add(boxedResult.get() + widenedResult.getAsLong());
