@@ -1,14 +1,13 @@
 package io.tierflow.cli.packaging;
 
-import java.lang.classfile.CodeModel;
 import java.io.IOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.attribute.NestMembersAttribute;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
@@ -36,15 +35,16 @@ public final class LambdaCompiler {
                   .cached()));
 
   /** The Apache License requires it of a redistributed library. */
-private static final String MODIFICATION_NOTICE = "Tierflow's build has replaced the capturing lambdas of this jar by equivalent classes.\n";
+  private static final String MODIFICATION_NOTICE =
+      "Tierflow's build has replaced the capturing lambdas of this jar by equivalent classes.\n";
 
-private final Path root;
+  private final Path root;
 
   /** A generated class joins the nest of its lambda, whose body is a private method. */
   private final Map<ClassDesc, List<ClassDesc>> newMembersByNestHost = new LinkedHashMap<>();
 
   private final Map<ClassDesc, byte[]> changedClasses = new LinkedHashMap<>();
-private int lambdaCount;
+  private int lambdaCount;
 
   private LambdaCompiler(Path root) {
     this.root = root;
@@ -58,8 +58,8 @@ private int lambdaCount;
         // Closing replaces the jar, if anything was written.
         try (FileSystem contents = FileSystems.newFileSystem(jar)) {
           if (compileLambdas(contents.getPath("/")) > 0) {
-Files.writeString(contents.getPath("/META-INF/MODIFIED.txt"), MODIFICATION_NOTICE);
-}
+            Files.writeString(contents.getPath("/META-INF/MODIFIED.txt"), MODIFICATION_NOTICE);
+          }
         }
       }
     }
@@ -73,10 +73,9 @@ Files.writeString(contents.getPath("/META-INF/MODIFIED.txt"), MODIFICATION_NOTIC
         compiler.replaceLambdas(CLASS_FILES.parse(file));
       }
     }
-    
+
     for (Map.Entry<ClassDesc, List<ClassDesc>> nest : compiler.newMembersByNestHost.entrySet()) {
       compiler.addNestMembers(nest.getKey(), nest.getValue());
-      
     }
     for (Map.Entry<ClassDesc, byte[]> changed : compiler.changedClasses.entrySet()) {
       List<VerifyError> errors = CLASS_FILES.verify(changed.getValue());
@@ -89,45 +88,58 @@ Files.writeString(contents.getPath("/META-INF/MODIFIED.txt"), MODIFICATION_NOTIC
   }
 
   private void replaceLambdas(ClassModel model) {
-Map<LambdaSite, ClassDesc> namesBySite = nameLambdas(model);
-if (namesBySite.isEmpty()) {
-return;
-}
-ClassDesc owner = model.thisClass().asSymbol();
-ClassDesc nestHost = model.findAttribute(Attributes.nestHost()).map(host -> host.nestHost().asSymbol()).orElse(owner);
-changedClasses.put(owner, CLASS_FILES.transformClass(model, ClassTransform.transformingMethodBodies(
-(code, element) -> {
-LambdaSite site = LambdaSite.findSite(element);
-if (site != null && namesBySite.containsKey(site)) {
-code.invokestatic(namesBySite.get(site), LambdaSite.FACTORY_NAME, site.factoryType());
-// The same length keeps the offsets in type annotations valid.
-code.nop().nop();
-} else {
-code.with(element);
-}
-})));
-namesBySite.forEach((site, name) -> {
-changedClasses.put(name, site.generateClass(name, hasNests(model) ? nestHost : null));
-if (hasNests(model)) {
-newMembersByNestHost.computeIfAbsent(nestHost, _ -> new ArrayList<>()).add(name);
-}
-});
-lambdaCount += namesBySite.size();
-}
+    Map<LambdaSite, ClassDesc> namesBySite = nameLambdas(model);
+    if (namesBySite.isEmpty()) {
+      return;
+    }
+    ClassDesc owner = model.thisClass().asSymbol();
+    ClassDesc nestHost =
+        model
+            .findAttribute(Attributes.nestHost())
+            .map(host -> host.nestHost().asSymbol())
+            .orElse(owner);
+    changedClasses.put(
+        owner,
+        CLASS_FILES.transformClass(
+            model,
+            ClassTransform.transformingMethodBodies((code, element) -> {
+              LambdaSite site = LambdaSite.findSite(element);
+              if (site != null && namesBySite.containsKey(site)) {
+                code.invokestatic(
+                    namesBySite.get(site), LambdaSite.FACTORY_NAME, site.factoryType());
+                // The same length keeps the offsets in type annotations valid.
+                code.nop().nop();
+              } else {
+                code.with(element);
+              }
+            })));
+    namesBySite.forEach((site, name) -> {
+      changedClasses.put(name, site.generateClass(name, hasNests(model) ? nestHost : null));
+      if (hasNests(model)) {
+        newMembersByNestHost.computeIfAbsent(nestHost, _ -> new ArrayList<>()).add(name);
+      }
+    });
+    lambdaCount += namesBySite.size();
+  }
 
-private static Map<LambdaSite, ClassDesc> nameLambdas(ClassModel model) {
-Map<LambdaSite, ClassDesc> namesBySite = new LinkedHashMap<>();
-if (model.findAttribute(Attributes.bootstrapMethods()).isPresent()) {
-model.methods().stream().flatMap(method -> method.code().stream()).flatMap(CodeModel::elementStream).map(LambdaSite::findSite)
-.filter(site -> site != null && (hasNests(model) || !site.needsNest(model)))
-.forEach(site -> namesBySite.putIfAbsent(site, model.thisClass().asSymbol().nested("$Lambda" + namesBySite.size())));
-}
-return namesBySite;
-}
+  private static Map<LambdaSite, ClassDesc> nameLambdas(ClassModel model) {
+    Map<LambdaSite, ClassDesc> namesBySite = new LinkedHashMap<>();
+    if (model.findAttribute(Attributes.bootstrapMethods()).isPresent()) {
+      model.methods().stream()
+          .flatMap(method -> method.code().stream())
+          .flatMap(CodeModel::elementStream)
+          .map(LambdaSite::findSite)
+          .filter(site -> site != null && (hasNests(model) || !site.needsNest(model)))
+          .forEach(site ->
+              namesBySite.putIfAbsent(
+                  site, model.thisClass().asSymbol().nested("$Lambda" + namesBySite.size())));
+    }
+    return namesBySite;
+  }
 
-private static boolean hasNests(ClassModel model) {
-return model.majorVersion() >= ClassFile.JAVA_11_VERSION;
-}
+  private static boolean hasNests(ClassModel model) {
+    return model.majorVersion() >= ClassFile.JAVA_11_VERSION;
+  }
 
   private void addNestMembers(ClassDesc host, List<ClassDesc> newMembers) throws IOException {
     byte[] changed = changedClasses.get(host);

@@ -1,12 +1,5 @@
 package io.tierflow.cli.packaging;
 
-import java.util.stream.Stream;
-import java.lang.classfile.CodeElement;
-import java.lang.reflect.AccessFlag;
-import java.lang.classfile.ClassModel;
-import java.io.Serializable;
-import java.lang.constant.ConstantDesc;
-import java.util.List;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
@@ -17,16 +10,23 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import java.io.Serializable;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.NestHostAttribute;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.LambdaMetafactory;
+import java.lang.reflect.AccessFlag;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,20 +36,24 @@ import org.jspecify.annotations.Nullable;
 record LambdaSite(
     String methodName,
     MethodTypeDesc factoryType,
-    List<MethodTypeDesc> interfaceTypes, DirectMethodHandleDesc implementation,
+    List<MethodTypeDesc> interfaceTypes,
+    DirectMethodHandleDesc implementation,
     MethodTypeDesc dynamicType,
-boolean isSerializable) {
+    boolean isSerializable) {
   /** The static method of a generated class that replaces the instruction. */
   static final String FACTORY_NAME = "create";
 
   private static final int FLAGS_INDEX = 3;
-private static final ClassDesc SERIALIZABLE = ClassDesc.of(Serializable.class.getName());
-private static final ClassDesc METAFACTORY = ClassDesc.of(LambdaMetafactory.class.getName());
+  private static final ClassDesc SERIALIZABLE = ClassDesc.of(Serializable.class.getName());
+  private static final ClassDesc METAFACTORY = ClassDesc.of(LambdaMetafactory.class.getName());
 
   /**
-   * Returns null unless {@code element} creates a lambda that captures a value, and needs no primitive conversion.
+   * Returns null unless {@code element} creates a lambda that captures a value, and needs no
+   * primitive conversion.
    */
-  static @Nullable LambdaSite findSite(CodeElement element) { if (!(element instanceof InvokeDynamicInstruction instruction) || !instruction.bootstrapMethod().owner().equals(METAFACTORY)
+  static @Nullable LambdaSite findSite(CodeElement element) {
+    if (!(element instanceof InvokeDynamicInstruction instruction)
+        || !instruction.bootstrapMethod().owner().equals(METAFACTORY)
         || (getFlags(instruction.bootstrapArgs()) & LambdaMetafactory.FLAG_MARKERS) != 0
         || instruction.typeSymbol().parameterCount() == 0) {
       return null;
@@ -61,16 +65,22 @@ private static final ClassDesc METAFACTORY = ClassDesc.of(LambdaMetafactory.clas
             listInterfaceTypes(instruction.bootstrapArgs()),
             (DirectMethodHandleDesc) instruction.bootstrapArgs().get(1),
             (MethodTypeDesc) instruction.bootstrapArgs().get(2),
-(getFlags(instruction.bootstrapArgs()) & LambdaMetafactory.FLAG_SERIALIZABLE) != 0);
-    return site.findOpcode() != null && site.interfaceTypes.stream().allMatch(site::needsOnlyCasts) ? site : null;
+            (getFlags(instruction.bootstrapArgs()) & LambdaMetafactory.FLAG_SERIALIZABLE) != 0);
+    return site.findOpcode() != null && site.interfaceTypes.stream().allMatch(site::needsOnlyCasts)
+        ? site
+        : null;
   }
 
   /** Returns whether the class needs access to a private method of {@code owner}. */
-boolean needsNest(ClassModel owner) {
-return implementation.owner().equals(owner.thisClass().asSymbol()) && owner.methods().stream().anyMatch(method -> method.flags().has(AccessFlag.PRIVATE) && method.methodName().equalsString(implementation.methodName()));
-}
+  boolean needsNest(ClassModel owner) {
+    return implementation.owner().equals(owner.thisClass().asSymbol())
+        && owner.methods().stream()
+            .anyMatch(method ->
+                method.flags().has(AccessFlag.PRIVATE)
+                    && method.methodName().equalsString(implementation.methodName()));
+  }
 
-byte[] generateClass(ClassDesc name, @Nullable ClassDesc nestHost) {
+  byte[] generateClass(ClassDesc name, @Nullable ClassDesc nestHost) {
     MethodTypeDesc constructorType = factoryType.changeReturnType(CD_void);
     return ClassFile.of()
         .build(
@@ -78,19 +88,22 @@ byte[] generateClass(ClassDesc name, @Nullable ClassDesc nestHost) {
             builder -> {
               builder
                   .withFlags(ACC_FINAL | ACC_SYNTHETIC)
-                  .withInterfaceSymbols(isSerializable ? List.of(factoryType.returnType(), SERIALIZABLE) : List.of(factoryType.returnType()))
+                  .withInterfaceSymbols(
+                      isSerializable
+                          ? List.of(factoryType.returnType(), SERIALIZABLE)
+                          : List.of(factoryType.returnType()))
                   .withMethodBody(
                       INIT_NAME, constructorType, ACC_PRIVATE, code -> storeCaptures(code, name))
                   .withMethodBody(
-                      FACTORY_NAME, factoryType, ACC_STATIC, code -> createInstance(code, name))
-                  ;
-for (MethodTypeDesc type : interfaceTypes) {
-builder.withMethodBody(methodName, type, ACC_PUBLIC, code -> callImplementation(code, name, type));
-}
+                      FACTORY_NAME, factoryType, ACC_STATIC, code -> createInstance(code, name));
+              for (MethodTypeDesc type : interfaceTypes) {
+                builder.withMethodBody(
+                    methodName, type, ACC_PUBLIC, code -> callImplementation(code, name, type));
+              }
               if (nestHost != null) {
-builder.with(NestHostAttribute.of(nestHost));
-}
-for (int index = 0; index < factoryType.parameterCount(); index++) {
+                builder.with(NestHostAttribute.of(nestHost));
+              }
+              for (int index = 0; index < factoryType.parameterCount(); index++) {
                 builder.withField(
                     getFieldName(index), factoryType.parameterType(index), ACC_PRIVATE | ACC_FINAL);
               }
@@ -98,15 +111,18 @@ for (int index = 0; index < factoryType.parameterCount(); index++) {
   }
 
   /** Without markers, the flags are followed by the number of bridges and their types. */
-private static List<MethodTypeDesc> listInterfaceTypes(List<ConstantDesc> arguments) {
-return Stream.concat(Stream.of(arguments.getFirst()), arguments.stream().skip(FLAGS_INDEX + 2)).map(MethodTypeDesc.class::cast).distinct().toList();
-}
+  private static List<MethodTypeDesc> listInterfaceTypes(List<ConstantDesc> arguments) {
+    return Stream.concat(Stream.of(arguments.getFirst()), arguments.stream().skip(FLAGS_INDEX + 2))
+        .map(MethodTypeDesc.class::cast)
+        .distinct()
+        .toList();
+  }
 
-private static int getFlags(List<ConstantDesc> arguments) {
-return arguments.size() > FLAGS_INDEX ? (Integer) arguments.get(FLAGS_INDEX) : 0;
-}
+  private static int getFlags(List<ConstantDesc> arguments) {
+    return arguments.size() > FLAGS_INDEX ? (Integer) arguments.get(FLAGS_INDEX) : 0;
+  }
 
-private @Nullable Opcode findOpcode() {
+  private @Nullable Opcode findOpcode() {
     return switch (implementation.kind()) {
       case STATIC, INTERFACE_STATIC -> Opcode.INVOKESTATIC;
       case VIRTUAL -> Opcode.INVOKEVIRTUAL;

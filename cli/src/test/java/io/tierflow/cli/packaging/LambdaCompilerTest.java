@@ -1,9 +1,9 @@
 package io.tierflow.cli.packaging;
 
-import java.io.Serializable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.InputStream;
+import java.io.Serializable;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -68,8 +68,8 @@ class LambdaCompilerTest {
 
       Supplier<Long> serializable = (Supplier<Long> & Serializable) () -> wide;
 
-results.add(serializable instanceof Serializable);
-discardedResult.accept(primitives.applyAsDouble(2, 5));
+      results.add(serializable instanceof Serializable);
+      discardedResult.accept(primitives.applyAsDouble(2, 5));
       results.add(privateMethod.apply("ab"));
       results.add(nested.get().get());
       results.add(boxedResult.get() + widenedResult.getAsLong());

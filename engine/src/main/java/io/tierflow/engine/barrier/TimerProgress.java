@@ -238,26 +238,32 @@ public final class TimerProgress {
     if (dueTasks.hasUnprobedSlots()) {
       return 0;
     }
-    long unfinishedMillis = streamWaitingKeys().filter(isSelected).mapToLong(this::findFirstDueMillis).reduce(dueTasks.getHandledBoundMillis(), Math::min);
-// There can be many steps, and only the few that lower the result need a lookup.
-for (Map.Entry<Long, Long> step : stepsByInstanceKey.entrySet()) {
-long dueMillis = toCalendarMillis(step.getKey(), step.getValue());
-if (dueMillis < unfinishedMillis && isSelected.test(step.getKey())) {
-unfinishedMillis = dueMillis;
-}
-}
-return unfinishedMillis;
+    long unfinishedMillis =
+        streamWaitingKeys()
+            .filter(isSelected)
+            .mapToLong(this::findFirstDueMillis)
+            .reduce(dueTasks.getHandledBoundMillis(), Math::min);
+    // There can be many steps, and only the few that lower the result need a lookup.
+    for (Map.Entry<Long, Long> step : stepsByInstanceKey.entrySet()) {
+      long dueMillis = toCalendarMillis(step.getKey(), step.getValue());
+      if (dueMillis < unfinishedMillis && isSelected.test(step.getKey())) {
+        unfinishedMillis = dueMillis;
+      }
+    }
+    return unfinishedMillis;
   }
 
   /** Has, with repeats, each owner of an unfinished timer that the index has passed. */
   private Stream<Long> streamInstanceKeys() {
     return Stream.concat(stepsByInstanceKey.keySet().stream(), streamWaitingKeys());
-}
+  }
 
-/** Has the owners of the timers that are held or dropped. */
-private Stream<Long> streamWaitingKeys() {
-return Stream.concat(heldInputs.getInstanceKeys().stream(), dueTasks.getDroppedTimers().getFirstKeysByOwner().keySet().stream());
-}
+  /** Has the owners of the timers that are held or dropped. */
+  private Stream<Long> streamWaitingKeys() {
+    return Stream.concat(
+        heldInputs.getInstanceKeys().stream(),
+        dueTasks.getDroppedTimers().getFirstKeysByOwner().keySet().stream());
+  }
 
   private boolean hasIndexedTimers(int slot, long boundMillis) {
     Collection<KeyValue> entries = dueTasks.getUnfinishedEntries(slot);
