@@ -50,8 +50,8 @@
 # The replication factor of a new cluster. Default: 3, or all of fewer nodes. (N)
 #replicas:
 
-# The off-heap memory for state: caches, indexes and write buffers. (SIZE)
-#state-memory: 1GiB
+# The off-heap memory for state: caches, indexes and write buffers. Default: 1GiB, or a quarter of the memory of the machine or the cgroup if that is less. (SIZE)
+#state-memory:
 
 # The most log that is kept for a replica that is down or behind; otherwise the retention is 1 GiB at most. Entries that the node's own stores have not flushed can exceed it. (SIZE)
 #log-retention: 10GiB

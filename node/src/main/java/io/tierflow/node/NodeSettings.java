@@ -1,5 +1,6 @@
 package io.tierflow.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.control.StoredMetadata;
 import io.tierflow.engine.api.EngineSettings;
@@ -16,6 +17,7 @@ import io.tierflow.storage.SoleReplicas;
 import io.tierflow.storage.StorageSettings;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -36,6 +38,8 @@ record NodeSettings(
     CoreSettings core,
     StorageSettings storage,
     @Nullable NodeSecurity security) {
+  private static final long MIN_STATE_MEMORY_BYTES = 16 << 20;
+  private static final long MAX_DEFAULT_STATE_MEMORY_BYTES = 1 << 30;
 
   static NodeSettings create(NodeConfig config) {
     return new NodeSettings(
@@ -81,6 +85,18 @@ record NodeSettings(
         : Math.min(coreCount / 2, 8);
   }
 
+  /** The heap gets the same share. The rest is for buffers, the JVM and the page cache. */
+  static long getStateMemoryBytes(NodeConfig config, long totalMemoryBytes) {
+    return config.isSet(Setting.STATE_MEMORY)
+        ? config.getBytes(Setting.STATE_MEMORY, MIN_STATE_MEMORY_BYTES)
+        : Math.clamp(totalMemoryBytes / 4, MIN_STATE_MEMORY_BYTES, MAX_DEFAULT_STATE_MEMORY_BYTES);
+  }
+
+  /** Returns the memory limit of this process's cgroup, or else the machine's memory. */
+  private static long getTotalMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
   private static RaftSettings createRaftSettings(NodeConfig config) {
     long electionTimeoutMillis = config.getDuration(Setting.ELECTION_TIMEOUT, 90).toMillis();
     return RaftSettings.createDefault()
@@ -115,7 +131,7 @@ record NodeSettings(
     return new StorageSettings(
         log.withMaxBytes(config.getBytes(Setting.LOG_RETENTION, log.segmentBytes())),
         new StateSettings(
-            config.getBytes(Setting.STATE_MEMORY, 16 << 20),
+            getStateMemoryBytes(config, getTotalMemoryBytes()),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
             config.getBytes(Setting.MIN_FREE_DISK, 0)),
         config.getBytes(Setting.VERIFY_RATE, 1 << 10),

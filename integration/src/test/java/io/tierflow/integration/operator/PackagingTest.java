@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("process")
 class PackagingTest {
@@ -55,17 +57,19 @@ class PackagingTest {
     }
   }
 
-  @Test
-  void nodeOptionsAllowASmallerHeap() throws IOException {
+  /** MaxRAM stands for the limit of a cgroup. */
+  @ParameterizedTest
+  @CsvSource({"-Xmx256m, 256M", "-XX:MaxRAM=2g, 512M", "-XX:MaxRAM=64g, 1G"})
+  void nodeHeapFollowsTheMemoryUnlessItIsSet(String option, String expectedSize) throws IOException {
     List<String> command =
         List.of(
             Path.of(System.getProperty("java.home"), "bin/java").toString(),
             "@" + HOME.resolve("config/node-jvm.options"),
-            "-Xmx256m",
+            option,
             "-Xlog:gc+init",
             "-version");
     try (ChildProcess java = ChildProcess.start(directory, Map.of(), command)) {
-      assertThat(java.awaitSuccess()).contains("Heap Initial Capacity: 256M");
+      assertThat(java.awaitSuccess()).contains("Heap Initial Capacity: " + expectedSize, "Heap Max Capacity: " + expectedSize);
     }
   }
 }

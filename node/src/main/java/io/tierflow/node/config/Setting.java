@@ -46,7 +46,10 @@ public enum Setting {
   ZONE("NAME", "", "The failure domain. Replicas are spread over zones."),
   PARTITIONS("N", "4", "The partition count of a new cluster. Ignored afterwards."),
   REPLICAS("N", "", "The replication factor of a new cluster. Default: 3, or all of fewer nodes."),
-  STATE_MEMORY("SIZE", "1GiB", "The off-heap memory for state: caches, indexes and write buffers."),
+  STATE_MEMORY(
+      "SIZE",
+      "",
+      "The off-heap memory for state: caches, indexes and write buffers. Default: 1GiB, or a quarter of the memory of the machine or the cgroup if that is less."),
   LOG_RETENTION(
       "SIZE",
       "10GiB",
