@@ -28,12 +28,21 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** Calls the first node of a list that answers. */
 public final class AdminClient implements AutoCloseable {
   private static final long VIEW_TIMEOUT_MILLIS = 5000;
   private static final Metadata.Key<String> CONTENT_TYPE =
       Metadata.Key.of("content-type", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** It logs a stack trace for each name that does not resolve, which the commands report too. */
+  private static final Logger CHANNEL_LOG = Logger.getLogger("io.grpc.internal.ManagedChannelImpl");
+
+  static {
+    CHANNEL_LOG.setLevel(Level.SEVERE);
+  }
 
   record Answer<R>(String address, R response) {}
 

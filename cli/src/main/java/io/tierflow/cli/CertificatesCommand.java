@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
 import picocli.CommandLine.Command;
@@ -41,6 +42,7 @@ final class CertificatesCommand implements Callable<Integer> {
   private static final String CA_KEY_FILE_NAME = "ca.key";
   private static final String REMOVED_NAMES_FILE_NAME = "removed-names";
   private static final String HOST_NAME = "[A-Za-z0-9][A-Za-z0-9.-]{0,252}";
+  private static final Pattern WILDCARD_LABEL = Pattern.compile("^\\*\\.");
   private static final int TOKEN_BYTES = 24;
 
   /** They let a command on the node's own machine use the default address. */
@@ -64,7 +66,7 @@ final class CertificatesCommand implements Callable<Integer> {
       paramLabel = "HOST",
       split = ",",
       description =
-          "Further names in every certificate, such as a load balancer's. Later runs keep them.")
+          "Further names in every certificate, such as a load balancer's or '*.DOMAIN'. Later runs keep them.")
   List<String> extraNames = List.of();
 
   @Option(
@@ -83,7 +85,8 @@ final class CertificatesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     LocalCommand.checkRange("--days", validityDays, 1, 3650);
-    Stream.concat(hosts.stream(), extraNames.stream()).forEach(CertificatesCommand::checkHost);
+    hosts.forEach(CertificatesCommand::checkHost);
+    extraNames.forEach(name -> checkHost(WILDCARD_LABEL.matcher(name).replaceFirst("")));
     createPrivateDirectory(outputDirectory);
     CertificateAuthority authority = loadOrGenerateAuthority();
     for (Role role : Role.values()) {

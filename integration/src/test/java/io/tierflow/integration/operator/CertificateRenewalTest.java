@@ -41,6 +41,15 @@ class CertificateRenewalTest {
   }
 
   @Test
+  void onlyTheFirstLabelOfAnExtraNameMayBeAWildcard() throws Exception {
+    runCertificates("--hosts=a", "--extra-names=*.nodes.test");
+
+    assertThat(readNames("nodes/a")).contains("*.nodes.test");
+    assertThat(runCertificates("--hosts=a", "--extra-names=a.*.test").exitCode()).isOne();
+    assertThat(runCertificates("--hosts=*.nodes.test").exitCode()).isOne();
+  }
+
+  @Test
   void removesANameInAnotherNotation() throws Exception {
     runCertificates("--hosts=a", "--extra-names=fd00::1");
 
