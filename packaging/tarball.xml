@@ -22,8 +22,10 @@
         <include>gateway/src/main/protobuf/tierflow/v1/feed.proto</include>
         <include>protocol/src/main/protobuf/tierflow/v1/events.proto</include>
         <include>journal/**</include>
+        <include>packaging/Dockerfile</include>
         <include>packaging/alerts.yml</include>
         <include>packaging/completion.bash</include>
+        <include>packaging/helm/**</include>
         <include>packaging/tierflow.service</include>
       </includes>
       <excludes>

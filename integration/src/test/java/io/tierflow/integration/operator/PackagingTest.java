@@ -60,7 +60,8 @@ class PackagingTest {
   /** MaxRAM stands for the limit of a cgroup. */
   @ParameterizedTest
   @CsvSource({"-Xmx256m, 256M", "-XX:MaxRAM=2g, 512M", "-XX:MaxRAM=64g, 1G"})
-  void nodeHeapFollowsTheMemoryUnlessItIsSet(String option, String expectedSize) throws IOException {
+  void nodeHeapFollowsTheMemoryUnlessItIsSet(String option, String expectedSize)
+      throws IOException {
     List<String> command =
         List.of(
             Path.of(System.getProperty("java.home"), "bin/java").toString(),
@@ -69,7 +70,8 @@ class PackagingTest {
             "-Xlog:gc+init",
             "-version");
     try (ChildProcess java = ChildProcess.start(directory, Map.of(), command)) {
-      assertThat(java.awaitSuccess()).contains("Heap Initial Capacity: " + expectedSize, "Heap Max Capacity: " + expectedSize);
+      assertThat(java.awaitSuccess())
+          .contains("Heap Initial Capacity: " + expectedSize, "Heap Max Capacity: " + expectedSize);
     }
   }
 }
