@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
@@ -94,6 +95,56 @@ class EventSimulationTest {
     consumer.finishAndVerify(committed);
     assertThat(consumer.getGaps()).map(Gap::getCause).containsOnly(Gap.Cause.NEW_CONSUMER);
     assertThat(consumer.getPageCount()).isGreaterThan(100);
+  }
+
+  /** The leader still reaches the clients and the consumer, and executes what never commits. */
+  @Test
+  void deposedLeaderSendsNoEvent() {
+    Scenario scenario = new Scenario(5, 3, 1);
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    consumer.disableRestarts();
+    scenario.startLoad(20).runForMillis(3_000);
+
+    for (int round = 0; round < 3; round++) {
+      int leaderId = scenario.getLeader(1).getNodeId();
+      SimulatedNetwork.Filter filter =
+          (fromNodeId, _, envelope) ->
+              fromNodeId == leaderId && (envelope.hasRaft() || envelope.hasHeartbeat())
+                  ? SimulatedNetwork.Filter.DROP
+                  : SimulatedNetwork.Filter.PASS;
+      scenario.network.addFilter(filter);
+      scenario.runForMillis(2_000);
+      scenario.network.removeFilter(filter);
+      scenario.runForMillis(3_000);
+    }
+
+    scenario.finishAndVerify();
+    consumer.finishAndVerify(committed);
+  }
+
+  /** A new partition has no slot, so it finishes its snapshots before its first slots arrive. */
+  @Test
+  void snapshotsCoverTheSlotsThatMoveMeanwhile() {
+    Scenario scenario = new Scenario(6, 3, 1);
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    for (int slot = 0; slot < Slots.COUNT; slot += 256) {
+      scenario.createRegister(scenario.cluster.getMachine(0), slot);
+    }
+    scenario.submitOperation(
+        createChange(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED)));
+    scenario.submitOperation(createChange(HistorySettings.newBuilder().setLevel(Level.INSTANCES)));
+    long gapCheckpoint = scenario.cluster.getNewestMetadata().getCheckpoint();
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    scenario.cluster.waitUntil(
+        "the next checkpoint",
+        () -> scenario.cluster.getNewestMetadata().getCheckpoint() > gapCheckpoint,
+        Scenario.TIMEOUT);
+
+    scenario.startResize(4);
+
+    consumer.finishAndVerify(committed);
+    assertThat(consumer.getPageCount()).isGreaterThanOrEqualTo(Slots.COUNT / 256);
   }
 
   @Test
