@@ -60,11 +60,7 @@ final class DemoCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(cluster, directory)));
     printLine("Starting 3 nodes with 4 partitions");
     cluster.start();
-    try (AdminClient client = new AdminClient(cluster.getAddresses(), cluster.readCredentials())) {
-      client.submitOperation(
-          HistoryCommand.createRequest(
-              HistorySettings.newBuilder().setLevel(Level.ELEMENTS).build()));
-    }
+    cluster.setHistoryLevel(Level.ELEMENTS);
     ClusterUnderTest faults = new LocalClusterUnderTest(cluster);
     int consoleNodeId = (faults.readStatus().partitions().getFirst().recordedLeader() + 1) % 3;
     printLine(

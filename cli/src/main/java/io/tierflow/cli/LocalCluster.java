@@ -1,5 +1,7 @@
 package io.tierflow.cli;
 
+import io.tierflow.protocol.schema.HistorySettings;
+import io.tierflow.protocol.event.Level;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.node.config.NodeConfig;
@@ -170,6 +172,13 @@ public final class LocalCluster {
       }
     }
     checkProcesses(started);
+  }
+
+  void setHistoryLevel(Level level) throws IOException {
+    try (AdminClient client = new AdminClient(getAddresses(), readCredentials())) {
+      client.submitOperation(
+          HistoryCommand.createRequest(HistorySettings.newBuilder().setLevel(level).build()));
+    }
   }
 
   /** Runs {@code onWait} once, if some node is still warming up. */

@@ -2,6 +2,7 @@ package io.tierflow.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tierflow.protocol.event.Level;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.protocol.Release;
@@ -54,6 +55,13 @@ final class LocalCommand {
               description = "The zones, which the nodes take in turn. Default: none.")
           @Nullable List<String> zoneOption,
       @Option(
+              names = "--history-level",
+              paramLabel = "LEVEL",
+              defaultValue = "${env:TIERFLOW_HISTORY_LEVEL:-elements}",
+              description =
+                  "For a new cluster: off, instances, elements or variables. Default: TIERFLOW_HISTORY_LEVEL, or else elements. Measure with instances, which other clusters have.")
+          String historyLevelName,
+      @Option(
               names = "--set",
               paramLabel = "SETTING=VALUE",
               description = "A setting of 'node start' for all nodes.")
@@ -73,8 +81,10 @@ final class LocalCommand {
     if (!zones.isEmpty() && settings.containsKey(Setting.ZONE.getKey())) {
       throw new CommandException("Give --zones or --set zone, not both");
     }
+    Level historyLevel = HistoryCommand.parseLevel(historyLevelName, "off");
+    boolean isNew = !LocalCluster.isClusterDirectory(directory);
     LocalCluster cluster;
-    if (LocalCluster.isClusterDirectory(directory)) {
+    if (!isNew) {
       cluster = LocalCluster.open(directory);
       checkUnchanged(cluster.getNodes().getFirst(), nodeCount, basePort, settings);
       checkZonesUnchanged(cluster, zones);
@@ -88,6 +98,9 @@ final class LocalCommand {
               zones);
     }
     cluster.start();
+    if (isNew) {
+      cluster.setHistoryLevel(historyLevel);
+    }
     cluster.awaitWarmUp(() ->
         command
             .commandLine()
