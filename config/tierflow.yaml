@@ -86,6 +86,9 @@
 # The work, in simple BPMN steps, after which a cycle without a wait state raises an incident. The default allows about 300,000 repetitions. (N)
 #cycle-work-limit: 3000000
 
+# The PostgreSQL database of a 'tierflow export', on which this node runs its clients' searches. Default: the embedded index. (URL)
+#search-database:
+
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m
 

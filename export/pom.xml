@@ -7,7 +7,7 @@
     <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>tierflow-export</artifactId>
-  <description>Sinks for JSON Lines, Kafka and PostgreSQL. No node may load this module.</description>
+  <description>The client of the stream of events, and sinks for JSON Lines and Kafka. No node may load this module.</description>
 
   <properties>
     <kafka.version>4.2.0</kafka.version>
@@ -37,18 +37,6 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.13</version>
-    </dependency>
-    <dependency>
-      <!-- The driver's classes have these annotations, and javac warns without them. -->
-      <groupId>org.checkerframework</groupId>
-      <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>io.tierflow</groupId>

@@ -11,7 +11,6 @@ import io.tierflow.loadtest.report.Reports;
 import io.tierflow.loadtest.workload.Workload;
 import io.tierflow.node.config.Setting;
 import io.tierflow.protocol.event.Level;
-import io.tierflow.protocol.schema.HistorySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tierflow.export.GrpcEventSource;
 import io.tierflow.export.JsonLinesSink;
 import io.tierflow.export.KafkaSink;
-import io.tierflow.export.PostgresDatabase;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.history.store.PostgresDatabase;
 import io.tierflow.history.stream.EventConsumer;
 import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
@@ -98,8 +98,7 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private EventSink.Factory createDatabaseSinks() {
-    PostgresDatabase database =
-        new PostgresDatabase(destination.replaceFirst("^(jdbc:)?", "jdbc:"));
+    PostgresDatabase database = new PostgresDatabase(destination);
     RetentionLimits limits = new RetentionLimits(retention, maxBytes);
     return () -> IndexSink.openSink(database, limits);
   }

@@ -1,7 +1,5 @@
 package io.tierflow.cli;
 
-import io.tierflow.protocol.schema.HistorySettings;
-import io.tierflow.protocol.event.Level;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.node.config.NodeConfig;
@@ -9,7 +7,9 @@ import io.tierflow.node.config.Setting;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.security.Role;
 import io.tierflow.node.status.StatusDocument;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;

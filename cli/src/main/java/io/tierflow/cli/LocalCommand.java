@@ -2,10 +2,10 @@ package io.tierflow.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tierflow.protocol.event.Level;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.protocol.Release;
+import io.tierflow.protocol.event.Level;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.search.IndexContract;
 import io.tierflow.history.store.Database;
+import io.tierflow.history.store.PostgresDatabase;
 import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.history.testing.FakeCluster;

@@ -66,7 +66,9 @@ public final class PostgresServer {
 
   /** Ends all connections without a checkpoint, as a crash does. */
   public void killServer() throws IOException, InterruptedException {
-    runProgram("pg_ctl", "stop", "--mode=immediate");
+    if (Files.exists(directory.resolve("data/postmaster.pid"))) {
+      runProgram("pg_ctl", "stop", "--mode=immediate");
+    }
   }
 
   /** Returns the URL of a new database. */

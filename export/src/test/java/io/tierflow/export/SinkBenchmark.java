@@ -1,6 +1,7 @@
 package io.tierflow.export;
 
 import io.tierflow.history.store.Database;
+import io.tierflow.history.store.PostgresDatabase;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.stream.EventSink;

@@ -35,6 +35,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -101,6 +102,7 @@ public final class NodeProcess {
     core.setSurgeListener(threads.loopPool::prepareForSurge);
     history =
         new NodeHistory(context.loop(), core, settings.dataDirectory(), directory.getTotalBytes());
+    Optional.ofNullable(settings.searchDatabase()).ifPresent(history::searchOnDatabase);
     monitoring.addMeterUpdate(history::createMeterUpdate);
     core.setDamageSource(directory::listDamages);
     core.setArchiveAccess(

@@ -5,6 +5,9 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.control.StoredMetadata;
 import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.PostgresDatabase;
+import io.tierflow.node.config.ConfigException;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.node.health.HealthSettings;
@@ -37,6 +40,7 @@ record NodeSettings(
     int partitionLoopCount,
     CoreSettings core,
     StorageSettings storage,
+    @Nullable Database searchDatabase,
     @Nullable NodeSecurity security) {
   private static final long MIN_STATE_MEMORY_BYTES = 16 << 20;
   private static final long MAX_DEFAULT_STATE_MEMORY_BYTES = 1 << 30;
@@ -66,6 +70,7 @@ record NodeSettings(
                     : 0,
                 config.getInt(Setting.CYCLE_WORK_LIMIT, 10_000, Integer.MAX_VALUE))),
         createStorageSettings(config),
+        createSearchDatabase(config),
         NodeSecurity.load(config));
   }
 
@@ -76,6 +81,16 @@ record NodeSettings(
         .map(SoleReplicas::ofGroups)
         .orElse(
             core.control().initialReplicationFactor() == 1 ? SoleReplicas.ALL : SoleReplicas.NONE);
+  }
+
+  private static @Nullable Database createSearchDatabase(NodeConfig config) {
+    try {
+      return config.isSet(Setting.SEARCH_DATABASE)
+          ? new PostgresDatabase(config.getString(Setting.SEARCH_DATABASE))
+          : null;
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("search-database is invalid. " + e.getMessage());
+    }
   }
 
   private static int getPartitionLoopCount(NodeConfig config) {

@@ -2,6 +2,7 @@ package io.tierflow.gateway.api;
 
 import io.netty.channel.EventLoopGroup;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ public final class CoreBridge {
       }
     }
     return replyQueues.getFirst();
+  }
+
+  boolean hasIndex() {
+    return core.getSearchCalls().hasExternalIndex()
+        || SearchCalls.isIndexEnabled(core.getMetadata().getHistory().getSettings());
   }
 
   Metadata getMetadata() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries searches from a gateway to the node of the index. Confined to the loop of its context.
@@ -41,6 +42,8 @@ public final class SearchCalls {
   private final Map<Long, PendingCall> callsByQueryId = new LinkedHashMap<>();
   private BiConsumer<SearchQuery, Consumer<SearchAnswer>> index =
       (_, callback) -> callback.accept(NO_LOCAL_INDEX);
+
+  private volatile @Nullable BiConsumer<SearchQuery, Consumer<SearchAnswer>> externalIndex;
 
   public SearchCalls(LoopContext context, Supplier<Metadata> metadata) {
     this.context = context;
@@ -78,11 +81,30 @@ public final class SearchCalls {
     index = localIndex;
   }
 
+  /** Like {@link #setIndex}, but it answers this gateway's own searches, and no others. */
+  public void setExternalIndex(BiConsumer<SearchQuery, Consumer<SearchAnswer>> database) {
+    externalIndex = database;
+  }
+
+  /** Thread-safe. */
+  public boolean hasExternalIndex() {
+    return externalIndex != null;
+  }
+
   /** Calls {@code callback} once. */
   public void submitQuery(SearchQuery query, long timeoutMillis, Consumer<SearchAnswer> callback) {
     HistorySettings settings = metadata.get().getHistory().getSettings();
     int nodeId = settings.getIndexNodeId();
-    if (metadata.get().hasHistory() && !isIndexEnabled(settings)) {
+    var external = externalIndex;
+    if (external != null) {
+      long queryId = registerCall(context.nodeId(), timeoutMillis, callback);
+      external.accept(
+          query,
+          answer ->
+              context
+                  .loop()
+                  .execute(() -> onAnswer(answer.toBuilder().setQueryId(queryId).build())));
+    } else if (metadata.get().hasHistory() && !isIndexEnabled(settings)) {
       callback.accept(
           createFailure(
               Status.INVALID_REQUEST,
@@ -92,16 +114,21 @@ public final class SearchCalls {
     } else if (callsByQueryId.size() >= MAX_PENDING_COUNT) {
       callback.accept(TOO_MANY_SEARCHES);
     } else {
-      long queryId = context.random().nextLong();
-      EventLoop.Timer timer =
-          context.loop().schedule(MILLISECONDS.toNanos(timeoutMillis), () -> failCall(queryId));
-      callsByQueryId.put(queryId, new PendingCall(nodeId, timer, callback));
+      long queryId = registerCall(nodeId, timeoutMillis, callback);
       context
           .network()
           .send(
               nodeId,
               Envelope.newBuilder().setSearchQuery(query.toBuilder().setQueryId(queryId)).build());
     }
+  }
+
+  private long registerCall(int nodeId, long timeoutMillis, Consumer<SearchAnswer> callback) {
+    long queryId = context.random().nextLong();
+    EventLoop.Timer timer =
+        context.loop().schedule(MILLISECONDS.toNanos(timeoutMillis), () -> failCall(queryId));
+    callsByQueryId.put(queryId, new PendingCall(nodeId, timer, callback));
+    return queryId;
   }
 
   public void onQuery(int fromNodeId, SearchQuery query) {
@@ -146,6 +173,6 @@ public final class SearchCalls {
 
   private static SearchAnswer createUnreachable(int nodeId) {
     return createFailure(
-        Status.UNAVAILABLE, "Node " + nodeId + " has the index, and does not answer. Retry later");
+        Status.UNAVAILABLE, "The index does not answer on node " + nodeId + ". Retry later");
   }
 }

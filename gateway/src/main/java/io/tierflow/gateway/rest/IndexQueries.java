@@ -4,10 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
-import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
-import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.InvalidRequestException;
@@ -125,17 +123,13 @@ public final class IndexQueries {
                 api,
                 options,
                 result -> {
-                  if (result.outcome() == failure && hasIndex(api)) {
+                  if (result.outcome() == failure && api.hasIndex()) {
                     fallback.submitQuery(api, options, callback);
                   } else {
                     callback.accept(result);
                   }
                 }),
         response -> response.hasIndexAnswer() ? getAnswer(response) : first.view().apply(response));
-  }
-
-  private static boolean hasIndex(ClientApi api) {
-    return SearchCalls.isIndexEnabled(api.getMetadata().getHistory().getSettings());
   }
 
   private static SearchQuery.Builder startQuery(Kind kind, byte[] body) {

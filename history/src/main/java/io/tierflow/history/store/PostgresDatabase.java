@@ -1,10 +1,7 @@
-package io.tierflow.export;
+package io.tierflow.history.store;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.history.store.Database;
-import io.tierflow.history.store.Session;
-import io.tierflow.history.store.Sql;
 import io.tierflow.history.stream.PermanentFailureException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -20,20 +17,21 @@ import org.postgresql.util.PSQLState;
 public final class PostgresDatabase implements Database {
   private final String url;
 
-  /** The parameters of {@code url}, a JDBC URL, override this class's defaults. */
+  /** The parameters of {@code url}, a JDBC URL with or without "jdbc:", override the defaults. */
   public PostgresDatabase(String url) {
-    if (Driver.parseURL(url, null) == null) {
+    this.url = url.replaceFirst("^(jdbc:)?", "jdbc:");
+    if (Driver.parseURL(this.url, null) == null) {
       // The URL can contain a password, so the message omits it.
       throw new IllegalArgumentException(
-          "The PostgreSQL URL must have the form jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
+          "The PostgreSQL URL must have the form postgresql://HOST:PORT/DATABASE?user=NAME");
     }
-    this.url = url;
   }
 
   @Override
   public Connection openWriter() throws SQLException {
     // A writer that is cut off must not keep the lock from its successor.
-    return openConnection("SET idle_in_transaction_session_timeout = '60s'");
+    return openConnection(
+        "SET idle_in_transaction_session_timeout = '60s'", Duration.ofMinutes(10));
   }
 
   @Override
@@ -41,14 +39,15 @@ public final class PostgresDatabase implements Database {
     return openConnection(
         "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY;"
             + " SET statement_timeout = "
-            + Math.max(1, timeout.toMillis()));
+            + Math.max(1, timeout.toMillis()),
+        timeout.plusSeconds(2));
   }
 
-  private Connection openConnection(String settings) throws SQLException {
+  private Connection openConnection(String settings, Duration socketTimeout) throws SQLException {
     Properties properties = new Properties();
     PGProperty.APPLICATION_NAME.set(properties, "tierflow");
     PGProperty.REWRITE_BATCHED_INSERTS.set(properties, true);
-    PGProperty.SOCKET_TIMEOUT.set(properties, 600);
+    PGProperty.SOCKET_TIMEOUT.set(properties, (int) socketTimeout.toSeconds());
     // Keeps users' data out of error messages, and so out of the log.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
     Connection connection = requireNonNull(new Driver().connect(url, properties));

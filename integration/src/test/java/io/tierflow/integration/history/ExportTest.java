@@ -15,10 +15,7 @@ import io.tierflow.integration.support.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -62,8 +59,15 @@ class ExportTest {
   void exportsEveryEventOnceAndInOrderThroughFaults() throws Exception {
     PostgresServer postgres = new PostgresServer(postgresDirectory);
     KafkaServer kafka = new KafkaServer(Files.createDirectory(directory.resolve("kafka")));
-    try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), 3, 2)) {
-      String databaseUrl = postgres.createDatabase("");
+    String databaseUrl = postgres.createDatabase("");
+    try (TestCluster cluster =
+        new TestCluster(
+            directory.resolve("cluster"), 3, Map.of("partitions", "2", "warm-up", "0s"))) {
+      // From its restart on, node 1 searches in PostgreSQL.
+      Files.writeString(
+          cluster.cluster.getNodes().get(1).getConfigFile(),
+          "search-database: '" + databaseUrl + "'\n",
+          StandardOpenOption.APPEND);
       List<String> destinations =
           List.of("", "kafka://" + kafka.getAddress() + "/" + TOPIC, databaseUrl);
       startExports(cluster, destinations);
@@ -75,6 +79,8 @@ class ExportTest {
             postgres.killServer();
             cluster.faults.resizePartitions(5);
             restartNode(cluster, 1);
+            ClusterTest.waitUntil(() ->
+                assertThat(listInstances(cluster, 1, "").errorOutput()).contains("cannot be read"));
             stopExports();
             startExports(cluster, destinations);
             kafka.startServer();
@@ -95,8 +101,8 @@ class ExportTest {
       Map<String, String> expectedStates = new TreeMap<>();
       expectedChanges.forEach((key, changes) ->
           expectedStates.put(key, changes.contains("COMPLETED") ? "COMPLETED" : "ACTIVE"));
-      ClusterTest.waitUntil(() -> assertThat(readStates(databaseUrl)).isEqualTo(expectedStates));
-      ClusterTest.waitUntil(() -> assertThat(readStates(cluster)).isEqualTo(expectedStates));
+      ClusterTest.waitUntil(() -> assertThat(readStates(cluster, 0)).isEqualTo(expectedStates));
+      ClusterTest.waitUntil(() -> assertThat(readStates(cluster, 1)).isEqualTo(expectedStates));
     } finally {
       stopExports();
       kafka.killServer();
@@ -271,39 +277,27 @@ class ExportTest {
     return consumer;
   }
 
-  private static Map<String, String> readStates(String databaseUrl) {
+  private static Map<String, String> readStates(TestCluster cluster, int nodeId) {
     Map<String, String> states = new TreeMap<>();
-    try (Connection connection = DriverManager.getConnection(databaseUrl);
-        ResultSet rows =
-            connection
-                .createStatement()
-                .executeQuery("SELECT correlation_key, state FROM history_instance")) {
-      while (rows.next()) {
-        states.put(rows.getString(1), rows.getString(2));
+    for (String cursor = ""; cursor != null; ) {
+      TestCluster.CommandResult result = listInstances(cluster, nodeId, cursor);
+      assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+      JsonNode page = parseJson(result.output());
+      for (JsonNode item : page.path("items")) {
+        states.put(item.path("correlationKey").asText(), item.path("state").asText());
       }
-    } catch (SQLException e) {
-      throw new AssertionError("The export has not created its tables", e);
+      cursor = page.at("/page/endCursor").textValue();
     }
     return states;
   }
 
-  private static Map<String, String> readStates(TestCluster cluster) {
-    Map<String, String> states = new TreeMap<>();
-    List<String> arguments =
-        List.of("instance", "list", "--json", "--address=" + cluster.getAddressList());
-    for (String cursor = ""; cursor != null; ) {
-      TestCluster.CommandResult result =
-          TestCluster.runCommand(
-              Stream.concat(
-                      arguments.stream(), Stream.of("--after=" + cursor).limit(cursor.length()))
-                  .toArray(String[]::new));
-      assertThat(result.exitCode()).as(result.errorOutput()).isZero();
-      JsonNode page = parseJson(result.output());
-      page.path("items")
-          .forEach(item ->
-              states.put(item.path("correlationKey").asText(), item.path("state").asText()));
-      cursor = page.at("/page/endCursor").textValue();
-    }
-    return states;
+  private static TestCluster.CommandResult listInstances(
+      TestCluster cluster, int nodeId, String cursor) {
+    return TestCluster.runCommand(
+        "instance",
+        "list",
+        "--json",
+        "--address=127.0.0.1:" + cluster.getGrpcPort(nodeId),
+        cursor.isEmpty() ? "--limit=50" : "--after=" + cursor);
   }
 }

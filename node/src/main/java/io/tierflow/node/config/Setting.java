@@ -91,6 +91,10 @@ public enum Setting {
       "N",
       Long.toString(EngineSettings.DEFAULT.cycleWorkLimit()),
       "The work, in simple BPMN steps, after which a cycle without a wait state raises an incident. The default allows about 300,000 repetitions."),
+  SEARCH_DATABASE(
+      "URL",
+      "",
+      "The PostgreSQL database of a 'tierflow export', on which this node runs its clients' searches. Default: the embedded index."),
   REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
   MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
   SNAPSHOT_RATE(

@@ -18,7 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the gateways' searches from one index. Thread-safe. */
-record IndexSearches(Searches searches, IndexWriter writer, Executor pool) {
+record IndexSearches(Searches searches, Refresher refresher, Executor pool) {
+  /** See {@link IndexWriter#refreshSlot}. */
+  interface Refresher {
+    void refreshSlot(int slot, Runnable callback);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(IndexSearches.class);
 
   /** An answer shares its connection with the Raft groups. */
@@ -33,7 +38,7 @@ record IndexSearches(Searches searches, IndexWriter writer, Executor pool) {
         answer -> {
           if (query.getKind() == SearchQuery.Kind.GET_ENDED_ITEM
               && answer.getStatus() == Status.NOT_FOUND) {
-            writer.refreshSlot(Keys.getSlot(query.getKey()), () -> runQuery(query, callback));
+            refresher.refreshSlot(Keys.getSlot(query.getKey()), () -> runQuery(query, callback));
           } else {
             callback.accept(answer);
           }

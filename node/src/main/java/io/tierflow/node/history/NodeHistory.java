@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.search.Searches;
+import io.tierflow.history.store.Database;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.protocol.schema.HistorySettings;
@@ -50,6 +51,7 @@ public final class NodeHistory {
   private final long diskBytes;
   private final LocalEventSource source;
   private final EventsService service;
+  private final SearchCalls searchCalls;
 
   /** One thread, so that a writer has closed its file before the next one opens it. */
   private final ExecutorService writers =
@@ -79,7 +81,16 @@ public final class NodeHistory {
     this.service = new EventsService(source);
     SqliteDatabase.setLibraryDirectory(dataDirectory);
     core.addMetadataListener(this::onMetadata);
-    core.getGateway().getSearchCalls().setIndex(this::submitQuery);
+    searchCalls = core.getGateway().getSearchCalls();
+    searchCalls.setIndex(this::submitQuery);
+  }
+
+  /** Call it before the node starts. Another process writes {@code database}. */
+  public void searchOnDatabase(Database database) {
+    IndexSearches external =
+        new IndexSearches(
+            new Searches(database, SEARCH_TIMEOUT), (_, callback) -> callback.run(), searchPool);
+    searchCalls.setExternalIndex(external::submitQuery);
   }
 
   public ServerServiceDefinition createService() {
@@ -121,7 +132,9 @@ public final class NodeHistory {
     IndexWriter writer = new IndexWriter(source, next.file(), next.limits());
     searches =
         new IndexSearches(
-            new Searches(new SqliteDatabase(next.file()), SEARCH_TIMEOUT), writer, searchPool);
+            new Searches(new SqliteDatabase(next.file()), SEARCH_TIMEOUT),
+            writer::refreshSlot,
+            searchPool);
     if (!next.isPaused()) {
       writing = writers.submit(writer);
     }
