@@ -36,10 +36,12 @@ What remains is flat: the system call 2.5, HPACK and stream creation 1.8, parsin
 The first version sent every status other than OK through the encoder. Under overload, where most responses are refusals, that was 4.6% of the node, and its many small buffers made the channel unwritable.
 At each change of writability Netty searches all streams for waiting frames, another 2.3%. Now every header block is appended, the last refusal's block is reused, and a writable channel just gets a flush.
 
+An independent test of 60 cases found two differences from grpc-java: a request of another protocol got the HTTP status 200, and a unary request that never ended outlived its deadline. Both are fixed.
+
 ## Rules that a reader might not expect
 
 - No header block uses HPACK's dynamic table, because precomputed and encoded blocks are interleaved. Each appended block sets the table's size to 0, which a client that has lowered its limit requires.
-- A unary call has no deadline timer. Its handler answers before the deadline, and the client cancels it otherwise.
+- A complete unary call has no deadline timer. Its handler answers before the deadline, and the client cancels it otherwise.
 - A request counts as an upload only if it is incomplete at the end of a read. Counting every call cost 0.7% for a concurrent set and a clock read.
 - Netty's limit of 200 resets in 30 s is off. Clients cancel polls, and a proxy joins those of many clients.
 - Early pings are no longer punished. The limits on unsent control frames bound a flood.

@@ -150,8 +150,12 @@ final class CallDispatcher extends Http2FrameAdapter {
     return server.openCallBytes.addAndGet(sizeBytes) <= MAX_OPEN_CALL_BYTES;
   }
 
-  /** The token comes first, so that a client without one learns nothing about the methods. */
+  /** The token precedes the method, so that a client without one learns nothing about the methods. */
   private Status checkCall(@Nullable GrpcMethod<?, ?> method, Http2Headers headers) {
+    Status protocolStatus = GrpcHeaders.checkRequest(headers);
+    if (!protocolStatus.isOk()) {
+      return protocolStatus;
+    }
     String unknownName =
         method == null ? Objects.toString(headers.path(), "").replaceFirst("^/", "") : "";
     Status status =
@@ -165,7 +169,7 @@ final class CallDispatcher extends Http2FrameAdapter {
     }
     return method == null
         ? Status.UNIMPLEMENTED.withDescription("Method not found: " + unknownName)
-        : GrpcHeaders.checkRequest(headers);
+        : Status.OK;
   }
 
   private static long estimateCallBytes(Http2Headers headers) {

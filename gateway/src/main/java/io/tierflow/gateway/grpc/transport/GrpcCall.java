@@ -1,5 +1,6 @@
 package io.tierflow.gateway.grpc.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.MessageLite;
@@ -164,11 +165,11 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
     dispatcher.connection.closeStreamLocal(stream, write);
   }
 
-  /** A unary handler answers before the deadline by itself, so its call needs no timer. */
+  /** A unary handler answers before the deadline by itself, so a complete call needs no timer. */
   void startHandler() {
     isStarted = true;
-    if (!method.isUnary() && hasDeadline()) {
-      deadlineTask = getExecutor().schedule(this::cancelCall, timeoutNanos, NANOSECONDS);
+    if (!method.isUnary()) {
+      scheduleDeadline();
     }
     try {
       listener = method.handler().startCall(this, new Metadata());
@@ -177,6 +178,12 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
     }
     if (!method.isUnary()) {
       notifyListener(Listener::onReady);
+    }
+  }
+
+  void scheduleDeadline() {
+    if (hasDeadline() && deadlineTask == null) {
+      deadlineTask = getExecutor().schedule(this::cancelCall, getRemainingMillis() + 1, MILLISECONDS);
     }
   }
 

@@ -27,6 +27,10 @@ final class GrpcHeaders {
   private static final AsciiString ENCODING = AsciiString.cached("grpc-encoding");
   private static final String GZIP = "gzip";
 
+  /** Its HTTP status is not 200, which a client of another protocol would take for a success. */
+  private static final Status NOT_GRPC =
+      Status.INTERNAL.withDescription("This port serves only POST requests with the content type " + CONTENT_TYPE);
+
   /** Clients accept 8 KiB of headers, and percent-encoding can triple a description. */
   private static final int MAX_DESCRIPTION_BYTES = 2000;
 
@@ -45,8 +49,7 @@ final class GrpcHeaders {
             CONTENT_TYPE,
             0,
             CONTENT_TYPE.length())) {
-      return Status.INTERNAL.withDescription(
-          "This port serves only POST requests with the content type " + CONTENT_TYPE);
+      return NOT_GRPC;
     }
     CharSequence encoding = headers.get(ENCODING);
     return encoding == null || isGzip(headers) || "identity".contentEquals(encoding)
@@ -91,6 +94,9 @@ final class GrpcHeaders {
     Http2Headers trailers =
         hasSentHeaders ? new DefaultHttp2Headers(false) : createResponseHeaders();
     trailers.addInt("grpc-status", status.getCode().value());
+    if (status.equals(NOT_GRPC)) {
+      trailers.status(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE.codeAsText());
+    }
     if (status.getCode() == Status.Code.UNIMPLEMENTED) {
       trailers.add("grpc-accept-encoding", GZIP);
     }

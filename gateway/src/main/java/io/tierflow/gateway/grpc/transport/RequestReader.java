@@ -93,10 +93,11 @@ final class RequestReader<Q> {
 
   /** Returns false if the budget has no space for a call that waits for its single request. */
   boolean tryChargeIncompleteRequest() {
-    return isDiscarding
-        || !call.method.hasSingleRequest()
-        || call.method.isHealthCheck()
-        || tryReserveUpload(call.chargedBytes);
+    if (isDiscarding || !call.method.hasSingleRequest()) {
+      return true;
+    }
+    call.scheduleDeadline();
+    return call.method.isHealthCheck() || tryReserveUpload(call.chargedBytes);
   }
 
   void discardInput() {

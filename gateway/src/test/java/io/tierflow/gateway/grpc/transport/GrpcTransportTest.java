@@ -1,5 +1,6 @@
 package io.tierflow.gateway.grpc.transport;
 
+import io.netty.handler.codec.http2.Http2Error;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -230,6 +231,25 @@ class GrpcTransportTest {
       readFrame(socket, Http2FrameTypes.RST_STREAM);
 
       assertThat(endings.take()).isEqualTo("cancelled");
+    }
+  }
+
+  @Test
+  void endsAnIncompleteRequestAtItsDeadline() throws Exception {
+    try (Socket socket = openConnection(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0)) {
+      socket.setSoTimeout(15_000);
+      writeHeaders(socket, createHeaders(ECHO).add("grpc-timeout", "20m"));
+
+      assertThat(readFrame(socket, Http2FrameTypes.RST_STREAM).payload().readInt()).isEqualTo(Http2Error.CANCEL.code());
+    }
+  }
+
+  @Test
+  void refusesAnotherProtocolByItsHttpStatus() throws Exception {
+    try (Socket socket = openConnection(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0)) {
+      writeHeaders(socket, new DefaultHttp2Headers().method("GET").scheme("http").path("/"));
+
+      assertThat(readHeaders(socket).status()).hasToString("415");
     }
   }
 
