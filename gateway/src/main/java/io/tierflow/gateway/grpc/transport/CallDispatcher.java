@@ -150,7 +150,9 @@ final class CallDispatcher extends Http2FrameAdapter {
     return server.openCallBytes.addAndGet(sizeBytes) <= MAX_OPEN_CALL_BYTES;
   }
 
-  /** The token precedes the method, so that a client without one learns nothing about the methods. */
+  /**
+   * The token precedes the method, so that a client without one learns nothing about the methods.
+   */
   private Status checkCall(@Nullable GrpcMethod<?, ?> method, Http2Headers headers) {
     Status protocolStatus = GrpcHeaders.checkRequest(headers);
     if (!protocolStatus.isOk()) {

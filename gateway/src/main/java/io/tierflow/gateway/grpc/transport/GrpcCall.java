@@ -183,7 +183,8 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
 
   void scheduleDeadline() {
     if (hasDeadline() && deadlineTask == null) {
-      deadlineTask = getExecutor().schedule(this::cancelCall, getRemainingMillis() + 1, MILLISECONDS);
+      deadlineTask =
+          getExecutor().schedule(this::cancelCall, getRemainingMillis() + 1, MILLISECONDS);
     }
   }
 

@@ -29,7 +29,8 @@ final class GrpcHeaders {
 
   /** Its HTTP status is not 200, which a client of another protocol would take for a success. */
   private static final Status NOT_GRPC =
-      Status.INTERNAL.withDescription("This port serves only POST requests with the content type " + CONTENT_TYPE);
+      Status.INTERNAL.withDescription(
+          "This port serves only POST requests with the content type " + CONTENT_TYPE);
 
   /** Clients accept 8 KiB of headers, and percent-encoding can triple a description. */
   private static final int MAX_DESCRIPTION_BYTES = 2000;

@@ -1,6 +1,5 @@
 package io.tierflow.gateway.grpc.transport;
 
-import io.netty.handler.codec.http2.Http2Error;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -29,6 +28,7 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -240,7 +240,8 @@ class GrpcTransportTest {
       socket.setSoTimeout(15_000);
       writeHeaders(socket, createHeaders(ECHO).add("grpc-timeout", "20m"));
 
-      assertThat(readFrame(socket, Http2FrameTypes.RST_STREAM).payload().readInt()).isEqualTo(Http2Error.CANCEL.code());
+      assertThat(readFrame(socket, Http2FrameTypes.RST_STREAM).payload().readInt())
+          .isEqualTo(Http2Error.CANCEL.code());
     }
   }
 
