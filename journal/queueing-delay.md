@@ -10,8 +10,10 @@ The second, which alone covered a loss of capacity, sampled once a second and so
 
 ## The rule
 
-Each window of 0.1 s adds the growth of the queueing delay, (arrivals - answers) / rate, to a sum that cannot exceed the delay itself. A sum of 0.2 s is an overload.
-One window counts only up to a limit, in either direction, so a burst or a stall, which are a few large steps, never reach it, and noise cancels out.
+A partition is overloaded when its backlog is at least 0.2 s of work and reaches a new maximum after a grace period. The backlog of a burst or a stall has begun to shrink by then.
+The period is four windows of 0.1 s while the demand is new, and `max-slowdown` otherwise.
+
+Two earlier versions added each window's growth of the delay to a sum, up to a limit per window in either direction, and took a sum of 0.2 s for an overload.
 
 ## Options
 
@@ -22,16 +24,24 @@ One window counts only up to a limit, in either direction, so a burst or a stall
 | Three rules | 1.3 | 9,200 | 0 | 383 |
 | | 2 | 4,300 | 2,018 | 2,102 |
 | | 5 | 4,300 | 3,360 | 3,397 |
-| One limit per window, 50 ms; now `max-slowdown: 0s` | 1.3 | 7,450 | 0 | 312 |
+| A sum, 50 ms per window at most | 1.3 | 7,450 | 0 | 312 |
 | | 2 | 650 | 0 | 400 |
 | | 5 | 450 | 0 | 1,314 |
-| **50 ms for new demand, 7 ms otherwise** | 1.3 | 7,450 | 0 | 312 |
-| | 2 | 3,050 | **0** | 1,814 |
+| A sum, 50 ms for new demand and 7 ms otherwise | 1.3 | 7,450 | 0 | 312 |
+| | 2 | 3,050 | 0 | 1,814 |
 | | 5 | 3,000 | 2,311 | 2,369 |
+| **A new maximum** | 1.3 | 7,250 | 0 | 302 |
+| | 2 | 3,250 | **0** | 1,933 |
+| | 5 | 3,100 | 2,388 | 2,450 |
+| The same with `max-slowdown: 0s` | 1.3 | 7,250 | 0 | 302 |
+| | 2 | 550 | 0 | 333 |
+| | 5 | 450 | 0 | 1,314 |
 
 I built the single limit first, and expected it to replace everything. It passed the test that had been expected to fail, and failed all four cases of `aTransientSlowdownRefusesNothing`,
 with 1,368 to 7,156 refusals. The two cannot both hold: for its first 2 s, a lasting loss of capacity is that transient slowdown. The API promises to queue the slowdown, and the seconds after a failover
 are one too, so the default keeps the promise. `max-slowdown` gives the other behaviour to operators whose clients retry.
+
+The second sum passed every test, and [failed on a real node](bugs/uneven-overload-undetected.md).
 
 ## What remains
 

@@ -1,25 +1,28 @@
 package io.tierflow.gateway.routing;
 
 /**
- * One partition is overloaded when the queueing delay of its calls keeps growing. A burst or a
- * stall raises the delay in one step, after which it shrinks, so each window counts only up to a
- * limit. That limit is lower for a slowdown than for new demand. See journal/queueing-delay.md.
+ * One partition is overloaded when its backlog has a queueing delay of 0.2 s, and still reaches a
+ * new maximum after a grace period. That of a burst or a stall has then begun to shrink. The period
+ * is short for new demand, and long for a slowdown. See journal/queueing-delay.md.
  */
 final class OverloadDetector {
   private static final double NANOS_PER_SECOND = 1e9;
+  private static final double MAX_DELAY_SECONDS = 0.2;
 
   /** A window ends at the first answer after this time, so a stall is one window. */
   private static final double WINDOW_SECONDS = 0.1;
 
-  private static final double MAX_GROWTH_SECONDS = 0.2;
+  /** A longer window contains a stall, which must not use up the grace period. */
+  private static final double MAX_COUNTED_WINDOW_SECONDS = 0.25;
 
-  /** An overload has at least this many windows of growth. A burst arrives within fewer. */
+  /** The shortest grace period. A burst arrives within fewer windows. */
   private static final int MIN_WINDOW_COUNT = 4;
 
-  private static final double MAX_STEP_SECONDS = MAX_GROWTH_SECONDS / MIN_WINDOW_COUNT;
+  /** Demand is new from this multiple of the highest recent rate, which noise does not reach. */
+  private static final double NEW_DEMAND_FACTOR = 1.25;
 
   /** Much longer than a slowdown, during which unchanged demand must not come to look new. */
-  private static final double PEAK_DECAY_SECONDS = 30;
+  private static final double PEAK_DECAY_SECONDS = 20;
 
   /**
    * An overload ends after this long without a refusal, and the time for {@link #QUIET_CALL_COUNT}
@@ -30,13 +33,17 @@ final class OverloadDetector {
   private static final double MAX_QUIET_SECONDS = 3;
   private static final int QUIET_CALL_COUNT = 100;
 
-  /** What a window of a slowdown counts at most. */
-  private final double slowdownStepSeconds;
+  private final double maxSlowdownSeconds;
 
   private long windowStartNanos;
   private int arrivalCount;
   private int answerCount;
+  private int newDemandWindowCount;
+
+  // Since the last window without a backlog.
   private int backlogWindowCount;
+  private double backlogSeconds;
+  private int maxBacklogCount;
 
   /** The answers per second, smoothed over about two windows. With a backlog, the capacity. */
   private double rate;
@@ -44,14 +51,10 @@ final class OverloadDetector {
   /** The highest recent rate. */
   private double peakRate;
 
-  /** The counted growth of the queueing delay, which never exceeds that delay. */
-  private double growthSeconds;
-
   private long overloadEndNanos;
 
   OverloadDetector(long maxSlowdownMillis, long nowNanos) {
-    double windowCount = (double) maxSlowdownMillis / 1_000 / WINDOW_SECONDS;
-    slowdownStepSeconds = MAX_GROWTH_SECONDS / Math.max(MIN_WINDOW_COUNT, windowCount);
+    maxSlowdownSeconds = (double) maxSlowdownMillis / 1_000;
     windowStartNanos = nowNanos;
     overloadEndNanos = nowNanos;
   }
@@ -95,23 +98,32 @@ final class OverloadDetector {
     }
 
     rate = (rate + answerCount / seconds) / 2;
-    backlogWindowCount = backlogCount > 0 ? backlogWindowCount + 1 : 0;
     peakRate = Math.max(rate, peakRate * Math.exp(-seconds / PEAK_DECAY_SECONDS));
-    double newDemandSeconds = arrivalCount / peakRate - (hasRecentFailover ? 2 : 1) * seconds;
-    double stepSeconds =
-        Math.clamp(
-            (arrivalCount - answerCount) / rate,
-            -Math.clamp(-newDemandSeconds, slowdownStepSeconds, MAX_STEP_SECONDS),
-            Math.clamp(newDemandSeconds, slowdownStepSeconds, MAX_STEP_SECONDS));
-    growthSeconds =
-        Math.clamp(
-            growthSeconds + stepSeconds, 0, Math.min(backlogCount / rate, MAX_GROWTH_SECONDS));
-    if (growthSeconds >= MAX_GROWTH_SECONDS) {
-      extendOverload(nowNanos);
-    }
-
+    double knownRate = (hasRecentFailover ? 2 : NEW_DEMAND_FACTOR) * peakRate;
+    newDemandWindowCount = arrivalCount > knownRate * seconds ? newDemandWindowCount + 1 : 0;
+    recordBacklog(backlogCount, seconds, nowNanos);
     windowStartNanos = nowNanos;
     arrivalCount = 0;
     answerCount = 0;
+  }
+
+  private void recordBacklog(int backlogCount, double seconds, long nowNanos) {
+    if (backlogCount == 0) {
+      backlogWindowCount = 0;
+      backlogSeconds = 0;
+      maxBacklogCount = 0;
+      return;
+    }
+
+    backlogWindowCount++;
+    backlogSeconds += Math.min(seconds, MAX_COUNTED_WINDOW_SECONDS);
+    boolean isGraceOver =
+        newDemandWindowCount >= MIN_WINDOW_COUNT
+            || (backlogWindowCount >= MIN_WINDOW_COUNT && backlogSeconds >= maxSlowdownSeconds);
+    if (isGraceOver && backlogCount > Math.max(maxBacklogCount, rate * MAX_DELAY_SECONDS)) {
+      extendOverload(nowNanos);
+    }
+
+    maxBacklogCount = Math.max(maxBacklogCount, backlogCount);
   }
 }

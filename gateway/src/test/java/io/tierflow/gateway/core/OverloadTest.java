@@ -136,6 +136,23 @@ class OverloadTest {
     assertThat(core.getStats().pendingCallCount()).isLessThan(callsPerSecond / 2);
   }
 
+  /** A starved leader answers unevenly, and an earlier peak says nothing about its capacity now. */
+  @Test
+  void anUnevenLossOfCapacityAfterAPeakIsRefused() {
+    fixture.serviceNanos = 1_000_000_000 / 10_000;
+    offerLoad(8, 2_000);
+    offerLoad(4, 2_000);
+
+    for (int step = 0; step < 10; step++) {
+      fixture.serviceNanos = 1_000_000_000 / 6_000;
+      offerLoad(4, 150);
+      fixture.serviceNanos = 1_000_000_000 / 1_500;
+      offerLoad(4, 250);
+    }
+
+    assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
+  }
+
   @Test
   void aSurgeIsRefusedBeforeAStallWouldBe() {
     fixture.serviceNanos = 1_000_000_000 / 5_000;
