@@ -55,7 +55,10 @@ class BackupCommandsTest {
           "messages", () -> Collections.min(running.getAcknowledgedCounts()) >= 2);
       requiredCounts = ledger.getAcknowledgedCounts();
       backUpDuringFaults(source, location);
-      lateInstanceKey = MessageLedger.createInstance(first, "late", "");
+      // The other clients may still be in their reconnect backoff.
+      try (CamundaClient late = source.openClient(0)) {
+        lateInstanceKey = MessageLedger.createInstance(late, "late", "");
+      }
       assertThat(runOn(source, "restore", "--from=" + location).errorOutput())
           .contains("the cluster holds data");
     }
