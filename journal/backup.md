@@ -37,7 +37,7 @@ The other partitions only extend their logs, because the cut is chosen last.
 | A partition that retains definitions stores them | `backup-retained-definitions` |
 | A slot comes from the owner or the released copy with the highest epoch, and only from that | `restore-released-copy`, `restore-owner-first`, `restore-slot-filter` |
 | The new cluster is empty, and its purge watermark starts again | `restore-empty-check`, `restore-watermark` |
-| Keys and checkpoints continue from the time, and no slot's time goes back | `restore-key-counter`, `restore-definition-keys`, `restore-checkpoint`, `restore-slot-time` |
+| Keys and checkpoints continue from the time, and no slot's time goes back | `restore-key-counter`, `restore-key-blocks`, `restore-definition-keys`, `restore-checkpoint`, `restore-slot-time` |
 
 Four of the first 17 patches survived their tests or ran into a timeout. I had expected a request that brings the next number to share its entry with that number, but the header's write is
 proposed first; the test now writes every 200 µs. A new cluster had raised its own checkpoint past the old one's by waiting. The clipping of range deletions matters only for adjacent
@@ -61,6 +61,8 @@ So the counter is the time since 2024, at 2^19 a second, which lasts until 2054.
 
 The design added 2^20 to the keys of definitions, which has the same flaw, and their 28 bits have no room for a time. But a counter below 2^28 is unused in every slot, so the slot's 14 bits
 take the high part of the time.
+
+Raising the counter was not enough: [instances hold reserved keys](bugs/restored-instances-reuse-job-keys.md).
 
 I first refused a finish at a time before the backup's. One wrong clock at the backup would then have blocked its restore for as long as the error. Times now come from the voters' agreed clock,
 and only one outside 2024 to 2054 is refused.

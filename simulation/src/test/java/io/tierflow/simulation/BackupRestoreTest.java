@@ -7,6 +7,7 @@ import com.google.protobuf.Empty;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
@@ -30,6 +31,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore refuses, what interrupts it, and what time and keys follow it. */
 @Tag("simulation")
@@ -193,6 +196,39 @@ class BackupRestoreTest {
     assertThat(instanceCounters).isSorted().doesNotHaveDuplicates();
   }
 
+  /**
+   * An instance reserves the keys of its jobs at its start. A resize moves it to a new partition.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredInstanceReusesNoKeyOfALostJob(boolean isMoved) {
+    Request.Builder creation = Commands.createCollector("id", "key");
+    long instanceKey =
+        scenario.createInSlot(scenario.getLeader(0), creation, Slots.COUNT - 1).getInstanceKey();
+    Backup backup = backups.createBackup();
+    long lostJobKey = createReportJob(instanceKey);
+    backups.restoreInto(ClusterSettings.createDefault(3, 1), backup);
+    if (isMoved) {
+      backups.submitOperation(
+          ControlRequest.newBuilder()
+              .setResize(ControlRequest.Resize.newBuilder().setPartitionCount(2)));
+      SimulatedCluster target = backups.getCluster();
+      target.waitUntil(
+          "the move",
+          () -> target.getNewestMetadata().getSlotMapList().getLast().getPartitionId() == 2,
+          Scenario.TIMEOUT);
+    }
+    restartMachines(backups.getCluster());
+
+    long jobKey = createReportJob(instanceKey);
+
+    assertThat(backups.sendRequest(Commands.completeJob(lostJobKey, 1)).outcome())
+        .isEqualTo(Outcome.NOT_FOUND);
+    SlotMoveScenario.requireOk(backups.sendRequest(Commands.completeJob(jobKey, 2)));
+    assertThat(backups.sendRequest(Commands.getInstance(instanceKey)).outcome())
+        .isEqualTo(Outcome.NOT_FOUND);
+  }
+
   @Test
   void restoredClusterWritesTheNewestBackupOfTheSameLocation() {
     long instanceKey = scenario.createRegister();
@@ -207,6 +243,18 @@ class BackupRestoreTest {
     assertThat(restore.getBackupId()).isEqualTo(second.getId());
     next.finishRestore(second);
     assertThat(BackupCutTest.readValue(next, instanceKey)).isEqualTo(1);
+  }
+
+  private long createReportJob(long instanceKey) {
+    ObjectNode variables = Commands.createVariables("id").put("value", 1).put("last", true);
+    SlotMoveScenario.requireOk(
+        backups.sendRequest(Commands.publishMessage("event", "key", 0, variables)));
+    assertThat(readElementId(instanceKey)).isEqualTo("report");
+    return SlotMoveScenario.requireOk(backups.sendRequest(Commands.getInstance(instanceKey)))
+        .getInstance()
+        .getActiveElementsList()
+        .getLast()
+        .getJobKey();
   }
 
   private String awaitRefusal(String backupId) {

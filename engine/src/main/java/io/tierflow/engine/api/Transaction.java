@@ -71,6 +71,13 @@ public interface Transaction {
    */
   long generateKey();
 
+  /**
+   * Returns whether {@code key} precedes a restore, so that lost work may have used a reserved one.
+   */
+  default boolean precedesRestore(long key) {
+    return false;
+  }
+
   @Nullable ByteString get(ByteString key);
 
   /**

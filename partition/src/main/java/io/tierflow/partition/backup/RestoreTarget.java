@@ -104,6 +104,7 @@ public final class RestoreTarget {
     }
     counters.nextKeyCounter =
         Math.max(counters.nextKeyCounter, Keys.getRestoredCounter(restore.getFinishMillis()));
+    counters.restoredKeyCounter = counters.nextKeyCounter;
     PartitionHeader[] headerBySlot = new PartitionHeader[Slots.COUNT];
     for (SlotOrigin origin : origins) {
       origin

@@ -113,6 +113,11 @@ final class OverlayTransaction implements Transaction {
   }
 
   @Override
+  public boolean precedesRestore(long key) {
+    return Keys.getCounter(key) < counters.restoredKeyCounter;
+  }
+
+  @Override
   public @Nullable ByteString get(ByteString key) {
     Mutation written = lastMutationByKey.findValue(key);
     if (written != null) {

@@ -35,6 +35,7 @@ public final class PartitionCounters {
   public boolean retainsDefinitions;
   public EventLogHeader eventLog = EventLogHeader.getDefaultInstance();
 
+  public long restoredKeyCounter;
   public long restoreId;
   public boolean isRestoring;
 
@@ -55,6 +56,7 @@ public final class PartitionCounters {
   public void mergeHeader(PartitionHeader header) {
     causalContext.mergeHeader(header);
     nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
+    restoredKeyCounter = Math.max(restoredKeyCounter, header.getRestoredKeyCounter());
     retainsDefinitions |= header.getRetainsDefinitions();
   }
 
@@ -90,6 +92,7 @@ public final class PartitionCounters {
         .setReferenceScanId(referenceScanId)
         .addAllReferencedSealedKeys(referencedSealedKeys)
         .setRetainsDefinitions(retainsDefinitions)
+        .setRestoredKeyCounter(restoredKeyCounter)
         .setRestoreId(restoreId)
         .setIsRestoring(isRestoring)
         .setFeatureLevel(causalContext.getFeatureLevel())

@@ -116,7 +116,7 @@ public final class Commands {
                 .setVariables(toBytes(variables)));
   }
 
-  static Request.Builder completeJob(long jobKey, int receipt) {
+  public static Request.Builder completeJob(long jobKey, int receipt) {
     return Request.newBuilder()
         .setCompleteJob(
             CompleteJob.newBuilder()

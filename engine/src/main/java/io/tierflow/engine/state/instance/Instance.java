@@ -231,9 +231,19 @@ public final class Instance implements Mailbox.InstanceEncoder {
 
   /** Returns whether the job keys are used up, and {@link #startKeyBlock} is possible. */
   public boolean needsKeyBlock() {
-    return usedBlockKeyCount == KEY_BLOCK_SIZE - 1
+    return isKeyBlockUsedUp()
         && areAllElementsLoaded()
         && (attributes.getPreviousJobKeyBlock() == 0 || !mayHideRemoval);
+  }
+
+  /** The old cluster may have given the rest of a restored block to jobs that the backup lacks. */
+  private boolean isKeyBlockUsedUp() {
+    return usedBlockKeyCount == KEY_BLOCK_SIZE - 1
+        || state.getTransaction().precedesRestore(getJobKeyBlock());
+  }
+
+  private long getJobKeyBlock() {
+    return attributes.getJobKeyBlock() == 0 ? key : attributes.getJobKeyBlock();
   }
 
   /** The keys of the previous block no longer resolve, except for those of its stored elements. */
@@ -396,10 +406,8 @@ public final class Instance implements Mailbox.InstanceEncoder {
   }
 
   long generateElementKey(FlowNode node) {
-    int offset = usedBlockKeyCount + 1;
-    if (node instanceof JobTask && offset < KEY_BLOCK_SIZE) {
-      usedBlockKeyCount = offset;
-      return (attributes.getJobKeyBlock() == 0 ? key : attributes.getJobKeyBlock()) + offset;
+    if (node instanceof JobTask && !isKeyBlockUsedUp()) {
+      return getJobKeyBlock() + ++usedBlockKeyCount;
     }
     return state.getTransaction().generateKey();
   }
