@@ -1,5 +1,6 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.storage.state.table.PrefixDirectory;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -34,7 +35,7 @@ final class OrderedIndex {
     if (newRecordCount == newRecords.length) {
       newRecords = Arrays.copyOf(newRecords, 2 * newRecordCount);
     }
-    newRecords[newRecordCount++] = (long) getPrefix(key) << Integer.SIZE | address;
+    newRecords[newRecordCount++] = (long) PrefixDirectory.getPrefix(key) << Integer.SIZE | address;
   }
 
   /**
@@ -43,8 +44,8 @@ final class OrderedIndex {
    */
   void visitRecords(byte[] start, byte @Nullable [] end, IntPredicate visitor) {
     fillBuckets();
-    int firstPrefix = getPrefix(start);
-    int lastPrefix = end == null ? FAN_OUT * FAN_OUT - 1 : getPrefix(end);
+    int firstPrefix = PrefixDirectory.getPrefix(start);
+    int lastPrefix = end == null ? FAN_OUT * FAN_OUT - 1 : PrefixDirectory.getPrefix(end);
     for (int prefix = firstPrefix; prefix <= lastPrefix; prefix++) {
       @Nullable Bucket[] row = buckets[prefix / FAN_OUT];
       Bucket bucket = row == null ? null : row[prefix % FAN_OUT];
@@ -84,12 +85,6 @@ final class OrderedIndex {
       row[prefix % FAN_OUT] = bucket;
     }
     return bucket;
-  }
-
-  private static int getPrefix(byte[] key) {
-    int first = key.length > 0 ? key[0] & 0xFF : 0;
-    int second = key.length > 1 ? key[1] & 0xFF : 0;
-    return first * FAN_OUT + second;
   }
 
   private static final class KeyedRecord {

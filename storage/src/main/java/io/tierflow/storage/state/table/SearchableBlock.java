@@ -12,6 +12,7 @@ final class SearchableBlock {
   private final int restartsOffset;
   private final int keyTrailerBytes;
   private final boolean hasValueSizes;
+  private final PrefixDirectory directory;
 
   SearchableBlock(ByteBuffer block, int keyTrailerBytes, boolean hasValueSizes) {
     this.block = block;
@@ -19,6 +20,8 @@ final class SearchableBlock {
     this.hasValueSizes = hasValueSizes;
     entryCount = TableFormat.getRestartCount(block);
     restartsOffset = TableFormat.findEntriesEnd(block);
+    ByteBuffer view = createView();
+    directory = new PrefixDirectory(entryCount, index -> readPrefix(view, index));
   }
 
   /** Returns a buffer over the block with a position of its own. */
@@ -28,8 +31,9 @@ final class SearchableBlock {
 
   /** Returns the number of keys below {@code key}, or with {@code includesEqual}, up to it. */
   int countKeys(ByteBuffer view, byte[] key, boolean includesEqual) {
-    int low = 0;
-    int high = entryCount;
+    int bucket = directory.findBucket(PrefixDirectory.getPrefix(key));
+    int low = directory.countKeysBelow(bucket);
+    int high = directory.countKeysBelow(bucket + 1);
     while (low < high) {
       int middle = (low + high) >>> 1;
       int keyBytes = seekKey(view, middle) - keyTrailerBytes;
@@ -60,6 +64,12 @@ final class SearchableBlock {
       readVarint(view);
     }
     return keyBytes;
+  }
+
+  private int readPrefix(ByteBuffer view, int index) {
+    byte[] start = new byte[Math.clamp(seekKey(view, index) - keyTrailerBytes, 0, Short.BYTES)];
+    view.get(start);
+    return PrefixDirectory.getPrefix(start);
   }
 
   private int compareKey(int offset, int keyBytes, byte[] other) {
