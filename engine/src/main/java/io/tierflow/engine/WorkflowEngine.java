@@ -161,7 +161,9 @@ public final class WorkflowEngine implements Engine {
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
     if (!request.hasPublishMessage()
         || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
-      executor.runTransaction(transaction, new RequestBody(gateway, request));
+      executor.runTransaction(
+          transaction,
+          execution -> new RequestExecutor(execution, gateway, request).executeRequest());
     }
   }
 
@@ -386,12 +388,5 @@ public final class WorkflowEngine implements Engine {
             beginStartTimerScan();
           }
         });
-  }
-
-  private record RequestBody(GatewayId gateway, Request request) implements Consumer<Execution> {
-    @Override
-    public void accept(Execution execution) {
-      new RequestExecutor(execution, gateway, request).executeRequest();
-    }
   }
 }

@@ -26,59 +26,21 @@ final class TrialEvaluation {
    */
   record Snapshot<T>(Object key, List<JsonVariable> variables, Body<T> body) {}
 
-  /** Work that can describe itself for another thread. */
-  interface Detachable<T> extends Body<T> {
-    Snapshot<T> createSnapshot();
-  }
-
-  /** A result, or the failure that replaced it. */
-  private sealed interface Outcome<T> {
+  /** Returns a result or throws the failure that replaced it. */
+  @FunctionalInterface
+  private interface Outcome<T> {
     T getResult() throws EvaluationException;
-  }
-
-  private record Success<T>(T result) implements Outcome<T> {
-    @Override
-    public T getResult() {
-      return result;
-    }
-  }
-
-  private record Failure<T>(Exception cause) implements Outcome<T> {
-    @Override
-    public T getResult() throws EvaluationException {
-      if (cause instanceof EvaluationException checked) {
-        throw checked;
-      }
-      throw (LimitExceededException) cause;
-    }
-  }
-
-  private record Work<T>(Body<T> body, Supplier<Snapshot<T>> snapshots) implements Detachable<T> {
-    @Override
-    public T evaluateWith(VariableLookup lookup) throws EvaluationException {
-      return body.evaluateWith(lookup);
-    }
-
-    @Override
-    public Snapshot<T> createSnapshot() {
-      return snapshots.get();
-    }
-  }
-
-  static <T> T evaluateOrDetach(
-      VariableLookup lookup, Body<T> body, Supplier<Snapshot<T>> snapshots)
-      throws EvaluationException {
-    return evaluateOrDetach(lookup, new Work<>(body, snapshots));
   }
 
   /** Throws {@link LimitExceededException} if {@code lookup} or {@code body} does. */
   @SuppressWarnings("unchecked") // A detached result belongs to a snapshot with an equal key.
-  static <T> T evaluateOrDetach(VariableLookup lookup, Detachable<T> body)
+  static <T> T evaluateOrDetach(
+      VariableLookup lookup, Body<T> body, Supplier<Snapshot<T>> snapshots)
       throws EvaluationException {
     BoundedLookup trial = new BoundedLookup(lookup, Expression.MAX_TRIAL_COST, true);
     Outcome<T> outcome = computeOutcome(body, trial);
     if (trial.isExceeded) {
-      Snapshot<T> snapshot = body.createSnapshot();
+      Snapshot<T> snapshot = snapshots.get();
       long maxCost = Expression.MAX_COST - trial.spentCost;
       DetachedEvaluation evaluation =
           new DetachedEvaluation(
@@ -92,9 +54,12 @@ final class TrialEvaluation {
 
   private static <T> Outcome<T> computeOutcome(Body<T> body, VariableLookup lookup) {
     try {
-      return new Success<>(body.evaluateWith(lookup));
+      T result = body.evaluateWith(lookup);
+      return () -> result;
     } catch (EvaluationException | LimitExceededException failure) {
-      return new Failure<>(failure);
+      return () -> {
+        throw failure;
+      };
     }
   }
 

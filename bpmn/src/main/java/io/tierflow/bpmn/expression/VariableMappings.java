@@ -25,20 +25,6 @@ public final class VariableMappings {
    */
   public record Mapping(Expression source, List<String> targetPath) {}
 
-  private record Application(
-      VariableMappings mappings, VariableLookup lookup, VariableLookup destination, long nowMillis)
-      implements TrialEvaluation.Detachable<List<JsonVariable>> {
-    @Override
-    public List<JsonVariable> evaluateWith(VariableLookup sources) throws EvaluationException {
-      return mappings.applyMappings(sources, destination, nowMillis);
-    }
-
-    @Override
-    public TrialEvaluation.Snapshot<List<JsonVariable>> createSnapshot() {
-      return mappings.createSnapshot(lookup, destination, nowMillis);
-    }
-  }
-
   private final List<Mapping> mappings;
 
   /** The indexes of the mappings whose variable a later source reads. */
@@ -71,7 +57,9 @@ public final class VariableMappings {
       throws EvaluationException {
     try {
       return TrialEvaluation.evaluateOrDetach(
-          lookup, new Application(this, lookup, destination, nowMillis));
+          lookup,
+          sources -> applyMappings(sources, destination, nowMillis),
+          () -> createSnapshot(lookup, destination, nowMillis));
     } catch (LimitExceededException e) {
       throw new EvaluationException("The mappings failed: " + e.getMessage());
     }

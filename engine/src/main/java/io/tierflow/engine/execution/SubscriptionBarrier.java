@@ -70,14 +70,6 @@ public final class SubscriptionBarrier implements InputBarrier {
   public record LocalAnswer(
       Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
 
-  private record SettledNotice(EngineServices services, long instanceKey) implements Runnable {
-    @Override
-    public void run() {
-      services.timerProgress().onSettled(instanceKey);
-      services.holds().onInstanceSettled(instanceKey);
-    }
-  }
-
   SubscriptionBarrier(MessageContext execution) {
     this.execution = execution;
   }
@@ -371,7 +363,10 @@ public final class SubscriptionBarrier implements InputBarrier {
       execution.getPendingStarts().onInstanceSettled(instance);
       execution
           .getTransaction()
-          .runAfterSuccess(new SettledNotice(execution.getServices(), instance.getKey()));
+          .runAfterSuccess(() -> {
+            execution.getServices().timerProgress().onSettled(instance.getKey());
+            execution.getServices().holds().onInstanceSettled(instance.getKey());
+          });
     }
   }
 }
