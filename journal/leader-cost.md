@@ -44,7 +44,7 @@ Records and mutations are unchanged, byte for byte.
 | Two legacy protobuf maps became repeated fields. An empty map field allocates on each access | About 900 |
 | No variable table for a scope without variables | About 600 |
 | `SmallMap`, collections that are created on first use, and loops by index | About 3,300 |
-| Records instead of the hottest capturing lambdas, and no streams in deliveries | 400 |
+| No streams in deliveries, and records instead of the hottest capturing lambdas. Most of those are lambdas again, since the packaging compiles them | 400 |
 
 With [trap limits of 0](jit-and-failover.md), C2 keeps the slow path of each call through an interface, so an iterator escapes. It creates a typed array
 in `Arrays.copyOf` by reflection. Code that every message runs therefore loops by index.
@@ -70,6 +70,11 @@ The gain is largest in FEEL's interpreter. `DecisionBenchmark` with the node's o
 
 The price: tests run on Maven's jars, and only `bin/tierflow` and the tarball on the rewritten ones. The step verifies each class that it writes, and CI runs the
 demo from the tarball. The tests of `bpmn` also passed on the rewritten jars, in one run.
+
+## Table reads
+
+A read searched a table's index in binary steps, with a cache miss for most of them. `PrefixDirectory` narrows the range by the key's slot first.
+`StateStoreBenchmark` with 256 MiB, 4 groups and a million instances, both variants at once, two runs: 5.01 and 4.86 us of reads per message became 3.91 and 4.22.
 
 ## JVM options
 
@@ -107,6 +112,14 @@ replicas. Skipping it would gain 2% of the CPU and cost 12% of disk and page cac
 
 **Longer resend timeouts for many opens.** 20,000 waits for one key seemed to take 17,800 messages in 90 s instead of 4,900, but the first run had shared
 its cores with a build. The [window](bugs/many-waits.md) already bounds resends, and the time is that of two commits in sequence per wait.
+
+**Not built or measured:** dropping the put and the delete of a key that lives within one batch, building a mailbox's key and a response once instead of twice,
+and a log of changes per mailbox in place of rewriting it.
+
+## Other workloads
+
+One profile each on one node, at 6,000 messages/s with history on, on a busy machine: `rules` 310 us per message, `dispatch` 330, `nested` 342, `order` 349 and `relay` 363.
+Only `rules` has a large item: about 90 us in FEEL's interpreter, for expressions on dates.
 
 ## Found on the way
 
