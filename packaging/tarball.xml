@@ -34,6 +34,19 @@
       </excludes>
       <fileMode>0644</fileMode>
     </fileSet>
+    <!-- The command, and the jars that LambdaCompiler rewrites. The dependency set below excludes them. -->
+    <fileSet>
+      <directory>${project.build.directory}/lib</directory>
+      <outputDirectory>lib</outputDirectory>
+      <includes>
+        <include>tierflow-cli.jar</include>
+        <include>io.tierflow.*.jar</include>
+        <include>org.camunda.feel.*.jar</include>
+        <include>*.dmn-engine.jar</include>
+        <include>*.scala-library.jar</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
   </fileSets>
   <files>
     <file>
@@ -45,6 +58,13 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>io.tierflow:*</exclude>
+        <exclude>org.camunda.feel:*</exclude>
+        <exclude>*:dmn-engine</exclude>
+        <exclude>*:scala-library</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
     </dependencySet>
   </dependencySets>
