@@ -11,6 +11,17 @@ public interface EventLoop {
   /** Runs {@code task} on this loop after {@code delayNanos}. Call from this loop only. */
   Timer schedule(long delayNanos, Runnable task);
 
+  /**
+   * Runs {@code task} at the multiple of {@code intervalNanos} that is nearest to one interval from
+   * now. Periodic work uses this, so that it shares its wake-ups and its writes to each peer. Call
+   * from this loop only.
+   */
+  default Timer scheduleTick(long intervalNanos, Runnable task) {
+    long halfNanos = intervalNanos / 2;
+    long excessNanos = (getMonotonicNanos() + halfNanos) % intervalNanos;
+    return schedule(intervalNanos + halfNanos - excessNanos, task);
+  }
+
   /** Never decreases, is not negative, and is comparable only within this process. */
   long getMonotonicNanos();
 

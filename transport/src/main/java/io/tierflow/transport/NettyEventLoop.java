@@ -1,5 +1,6 @@
 package io.tierflow.transport;
 
+import io.tierflow.transport.loop.AlignedClock;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -14,7 +15,6 @@ import java.util.function.Consumer;
 
 /** An event loop that runs tasks, timers and sockets. It requires Linux, for epoll. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-  private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
   private static final WallClock WALL_CLOCK = new WallClock(new SystemClocks());
 
   private final MovableLoop ioLoop;
@@ -56,7 +56,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+    return AlignedClock.getNanos();
   }
 
   @Override

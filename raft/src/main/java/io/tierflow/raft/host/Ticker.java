@@ -19,7 +19,7 @@ final class Ticker {
   }
 
   void start(Runnable onTick) {
-    loop.schedule(
+    loop.scheduleTick(
         TimeUnit.MILLISECONDS.toNanos(settings.heartbeatIntervalMillis()),
         () -> {
           tickCount++;

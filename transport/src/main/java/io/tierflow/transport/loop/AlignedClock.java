@@ -1,0 +1,30 @@
+package io.tierflow.transport.loop;
+
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A monotonic clock that starts in phase with the wall clock. Nodes whose wall clocks agree
+ * therefore tick at the same instants, and each wakes once for the periodic messages of all its
+ * peers. A difference in phase costs only CPU time.
+ */
+public final class AlignedClock {
+  /** A multiple of the intervals of all periodic messages. */
+  private static final long CYCLE_SECONDS = 3;
+
+  private static final long ORIGIN_NANOS = findOriginNanos();
+
+  private AlignedClock() {}
+
+  /** Never decreases, and is not negative. */
+  public static long getNanos() {
+    return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  private static long findOriginNanos() {
+    Instant now = Instant.now();
+    long nowNanos = System.nanoTime();
+    long phaseSeconds = Math.floorMod(now.getEpochSecond(), CYCLE_SECONDS);
+    return nowNanos - TimeUnit.SECONDS.toNanos(phaseSeconds) - now.getNano();
+  }
+}
