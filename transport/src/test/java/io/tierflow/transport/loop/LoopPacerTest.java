@@ -35,12 +35,38 @@ class LoopPacerTest {
   @Test
   void hasNoPeriodWhileItIsSuspended() {
     runLoad(2, 1);
+    pacer.addSample(2, 1);
     pacer.suspendPacing(1);
-    pacer.addSample(2);
+    pacer.addSample(2, 1);
     assertThat(pacer.getPeriodNanos()).isZero();
 
-    pacer.addSample(2);
+    pacer.addSample(2, 1);
     assertThat(pacer.getPeriodNanos()).isPositive();
+  }
+
+  @Test
+  void findsThePeriodThatHoldsTheWaitForACore() {
+    assertThat(runContention(0.5)).isCloseTo(LoopPacer.TARGET_WAIT_SHARE, within(0.01));
+    assertThat(pacer.getPeriodNanos()).isCloseTo(2_000_000, within(100_000L));
+  }
+
+  @Test
+  void limitsThePeriodAndRemovesItAfterTheContention() {
+    runContention(1);
+    assertThat(pacer.getPeriodNanos()).isEqualTo(LoopPacer.MAX_CONTENDED_PERIOD_NANOS);
+
+    runContention(0.1);
+    assertThat(pacer.getPeriodNanos()).isZero();
+  }
+
+  /** A period of 2 ms halves the wait. Returns the final share of time in run queues. */
+  private double runContention(double unpacedWaitShare) {
+    double waitShare = 0;
+    for (int sample = 0; sample < 400; sample++) {
+      waitShare = unpacedWaitShare / (1 + pacer.getPeriodNanos() / 2e6);
+      pacer.addSample(0.4, waitShare);
+    }
+    return waitShare;
   }
 
   /** Only the cost of iterations falls with the period. Returns the final utilization. */
@@ -48,7 +74,7 @@ class LoopPacerTest {
     double utilization = 0;
     for (int sample = 0; sample < 400; sample++) {
       utilization = messageUtilization + iterationUtilization / (1 + pacer.getPeriodNanos() / 2e5);
-      pacer.addSample(utilization);
+      pacer.addSample(utilization, 0);
     }
     return utilization;
   }
