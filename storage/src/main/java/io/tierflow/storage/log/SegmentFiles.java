@@ -20,6 +20,8 @@ record SegmentFiles(FileStore files, LogSettings settings, long diskId) {
   /** Zeros are synced in parts of this size, so that they delay a commit's fsync only briefly. */
   private static final int ZEROING_BYTES = 1 << 20;
 
+  private static final int ZEROING_WRITE_BYTES = 128 << 10;
+
   static List<Long> listSequences(FileStore files) {
     return files.listFiles().stream()
         .filter(SEGMENT_NAME.asMatchPredicate())
@@ -67,9 +69,7 @@ record SegmentFiles(FileStore files, LogSettings settings, long diskId) {
       if (file.getSize() > sizeBytes) {
         file.truncate(sizeBytes);
       }
-      // Writing block by block keeps the page cache's folios as small as the batches that
-      // overwrite them; otherwise each commit would process a large folio.
-      ByteBuffer zeros = ByteBuffer.allocate(Math.max(settings.blockBytes(), 4096));
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, ZEROING_WRITE_BYTES));
       for (long offset = file.getSize(); offset < sizeBytes; offset += zeros.capacity()) {
         file.write(
             offset, zeros.clear().limit((int) Math.min(zeros.capacity(), sizeBytes - offset)));
@@ -79,6 +79,8 @@ record SegmentFiles(FileStore files, LogSettings settings, long diskId) {
       }
       file.write(0, LogFormat.encodeSegmentHeader(header));
       file.sync();
+      // Each commit would have to invalidate or rewrite a large cached folio.
+      file.evictCachedPages();
     }
     files.renameFile(SPARE_NAME, formatName(sequence));
     files.syncDirectory();
