@@ -1,5 +1,6 @@
 package io.tierflow.gateway.jobs;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.schema.LeasedJob;
@@ -52,11 +53,19 @@ final class PollWorker extends Worker {
       timer = scheduleTask(request.timeoutMillis(), this::startFinalCheck);
     } else {
       long timeoutNanos = host.getNanos() + MILLISECONDS.toNanos(request.getMaxDurationMillis());
-      timer =
-          scheduleTask(
-              Math.min(request.getMaxDurationMillis() / 2, MAX_CHECK_DELAY_MILLIS),
-              () -> requestEvidence(timeoutNanos));
+      timer = host.scheduleTask(computeCheckDelayNanos(), () -> requestEvidence(timeoutNanos));
     }
+  }
+
+  /**
+   * Checks start at whole seconds where they can, so that one quorum round at each partition serves
+   * many gateways.
+   */
+  private long computeCheckDelayNanos() {
+    long maxDelayNanos =
+        MILLISECONDS.toNanos(Math.min(request.getMaxDurationMillis() / 2, MAX_CHECK_DELAY_MILLIS));
+    long excessNanos = (host.getNanos() + maxDelayNanos) % SECONDS.toNanos(1);
+    return excessNanos < maxDelayNanos / 4 ? maxDelayNanos - excessNanos : maxDelayNanos;
   }
 
   /** Most long polls get a job before this, or share the check that another one has started. */
