@@ -39,6 +39,7 @@ class ChaosCommandTest {
         "old-disk | [kill 0, save 0, start 0, kill 0, restore 0, start 0]",
         "resize --faults 0 | [resize 8, resize 2]",
         "resize-with-kills --partitions 3 | [resize 3, kill 0, start 0]",
+        "grow-and-kill --partitions 3 --faults 2 | [resize 3, kill 0, start 0, kill 0, start 0]",
         "replace-node | [kill 0, add 3, remove 0]",
         "soak | []"
       })

@@ -26,6 +26,7 @@ public final class Scenarios implements Iterable<String> {
     scenarios.put("old-disk", new OldDisk());
     scenarios.put("resize", new Resize(false));
     scenarios.put("resize-with-kills", new Resize(true));
+    scenarios.put("grow-and-kill", new GrowAndKill());
     scenarios.put("replace-node", new ReplaceNode());
     scenarios.put("soak", new Soak());
   }
