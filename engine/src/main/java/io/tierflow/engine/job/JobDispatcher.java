@@ -220,7 +220,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
             && demand.getSettledEventSequence() > registration.settledEventSequence;
     registration.recordDemand(demand);
     replaceConsumers(registration, demand.getSubscriptionsList());
-    registration.consumers.values().forEach(consumer -> queues.getQueue(consumer).dispatchJobs());
+    registration.consumers.values().forEach(consumer -> queues.getQueue(consumer).onDemand(consumer));
     if (hasSettledLeases) {
       dispatchWaitingQueues();
     }

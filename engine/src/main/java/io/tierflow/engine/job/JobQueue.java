@@ -58,6 +58,9 @@ final class JobQueue {
   private final RecentWorkers recentWorkers = new RecentWorkers();
   private boolean hasMixChanged;
 
+  /** Whether the last dispatch left no backlog, and no consumer that waits for evidence of that. */
+  private boolean isIdle;
+
   JobQueue(
       EngineHost host,
       String type,
@@ -209,14 +212,27 @@ final class JobQueue {
   }
 
   private boolean hasBacklog() {
-    return window.getSize() > 0
-        || window.hasOverflow()
-        || !tasks.isEmpty()
-        || consumers.stream().anyMatch(JobConsumer::awaitsHeldJob);
+    return hasQueuedJobs() || consumers.stream().anyMatch(JobConsumer::awaitsHeldJob);
+  }
+
+  private boolean hasQueuedJobs() {
+    return window.getSize() > 0 || window.hasOverflow() || !tasks.isEmpty();
+  }
+
+  /** Most demands only renew credit. In an idle queue, they concern no other gateway's consumer. */
+  void onDemand(JobConsumer consumer) {
+    if (!isIdle
+        || hasMixChanged
+        || hasQueuedJobs()
+        || window.hasUnreadSlots()
+        || consumer.awaitsEmptyBacklog()) {
+      dispatchJobs();
+    }
   }
 
   /** Spends credit on the window, refills the window, and reports changes to the consumers. */
   void dispatchJobs() {
+    isIdle = false;
     if (consumers.isEmpty()) {
       return;
     }
@@ -255,6 +271,7 @@ final class JobQueue {
         window.hasOverflow() || (window.getSize() > 0 && window.getSize() > getCredit(nowMillis));
     long timeMillis = host.getTimeMillis();
     long oldestMillis = window.getOldestMillis(timeMillis);
+    isIdle = !hasBacklog;
     for (JobConsumer consumer : consumers) {
       boolean hasShortPoll = consumer.subscription.getHasShortPoll();
       boolean isExact =
@@ -262,6 +279,7 @@ final class JobQueue {
       consumer.reportBacklog(isExact ? hasBacklog : needsCredit, oldestMillis, timeMillis);
       if (!hasBacklog && consumer.awaitsEmptyBacklog()) {
         confirmEmptyBacklog(consumer);
+        isIdle &= !consumer.awaitsEmptyBacklog();
       }
     }
   }
