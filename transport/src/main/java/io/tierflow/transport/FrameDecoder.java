@@ -6,7 +6,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -19,6 +18,9 @@ import java.util.List;
  * bytes that have arrived: no length field causes an allocation.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
+  private static final ThreadLocal<byte[]> REUSED_BYTES =
+      ThreadLocal.withInitial(() -> new byte[FrameType.MAX_PAYLOAD_BYTES]);
+
   private boolean handshakeReceived;
   private boolean failed;
   private ByteString fragments = ByteString.EMPTY;
@@ -52,12 +54,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
       case IDENTITY -> output.add(ProcessIdentity.decodePayload(payload));
       case TOKEN_PROOF -> output.add(TokenProof.decodePayload(payload));
       case REFUSAL -> output.add(Refusal.decodePayload(payload));
-      case ENVELOPE -> output.add(parseEnvelope(ByteBufUtil.getBytes(payload)));
+      case ENVELOPE -> output.add(parseEnvelope(copyPayload(payload), payloadBytes));
       case FIRST_FRAGMENT -> fragments = ByteString.copyFrom(payload.nioBuffer());
       case FRAGMENT -> fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
       case LAST_FRAGMENT -> {
         fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
-        output.add(parseEnvelope(fragments.toByteArray()));
+        output.add(parseEnvelope(fragments.toByteArray(), fragments.size()));
         fragments = ByteString.EMPTY;
       }
     }
@@ -68,13 +70,26 @@ final class FrameDecoder extends ByteToMessageDecoder {
    * store. Other payloads are copied, because one that is kept for long would retain its whole
    * batch.
    */
-  private static Envelope parseEnvelope(byte[] bytes) throws InvalidProtocolBufferException {
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-    input.enableAliasing(
-        bytes.length > 0 && WireFormat.getTagFieldNumber(bytes[0]) == Envelope.RAFT_FIELD_NUMBER);
+  private static Envelope parseEnvelope(byte[] bytes, int sizeBytes)
+      throws InvalidProtocolBufferException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes, 0, sizeBytes).newCodedInput();
+    input.enableAliasing(sizeBytes > 0 && isRaftTag(bytes[0]));
     Envelope envelope = Envelope.parser().parseFrom(input);
     input.checkLastTagWas(0);
     return envelope;
+  }
+
+  /** The next call on this thread overwrites the result, unless its envelope will have views. */
+  private static byte[] copyPayload(ByteBuf payload) {
+    int sizeBytes = payload.readableBytes();
+    byte[] bytes =
+        sizeBytes > 0 && isRaftTag(payload.getByte(0)) ? new byte[sizeBytes] : REUSED_BYTES.get();
+    payload.getBytes(0, bytes, 0, sizeBytes);
+    return bytes;
+  }
+
+  private static boolean isRaftTag(byte tag) {
+    return WireFormat.getTagFieldNumber(tag) == Envelope.RAFT_FIELD_NUMBER;
   }
 
   private void validateHeader(FrameType type, int payloadBytes) {
