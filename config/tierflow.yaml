@@ -71,6 +71,9 @@
 # The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8. (N)
 #partition-loops:
 
+# The least time between two iterations of the event loops, at most 10ms. A few ms save CPU on many lightly loaded nodes, and add about five times that to each call. (TIME)
+#min-loop-period: 0s
+
 # The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long. (TIME)
 #warm-up: 20s
 

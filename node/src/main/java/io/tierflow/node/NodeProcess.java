@@ -155,6 +155,7 @@ public final class NodeProcess {
   public static NodeProcess start(NodeConfig config) {
     NodeSettings settings = NodeSettings.create(config);
     NodeThreads threads = new NodeThreads(settings.partitionLoopCount());
+    threads.loopPool.setMinPeriod(settings.minLoopPeriod());
     threads.deploymentPool.execute(BpmnCompiler::warmUpCompiler);
     DataDirectory directory = null;
     try {

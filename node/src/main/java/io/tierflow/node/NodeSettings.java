@@ -38,12 +38,16 @@ record NodeSettings(
     Duration warmUpDuration,
     Duration shutdownGrace,
     int partitionLoopCount,
+    Duration minLoopPeriod,
     CoreSettings core,
     StorageSettings storage,
     @Nullable Database searchDatabase,
     @Nullable NodeSecurity security) {
   private static final long MIN_STATE_MEMORY_BYTES = 16 << 20;
   private static final long MAX_DEFAULT_STATE_MEMORY_BYTES = 1 << 30;
+
+  /** With longer ones, the delays of a probe would count as those of a degraded node. */
+  private static final long MAX_LOOP_PERIOD_MILLIS = 10;
 
   static NodeSettings create(NodeConfig config) {
     return new NodeSettings(
@@ -56,6 +60,7 @@ record NodeSettings(
         config.getDuration(Setting.WARM_UP, 0),
         config.getDuration(Setting.SHUTDOWN_GRACE, 0),
         getPartitionLoopCount(config),
+        config.getDuration(Setting.MIN_LOOP_PERIOD, 0, MAX_LOOP_PERIOD_MILLIS),
         new CoreSettings(
             createRaftSettings(config),
             createControlSettings(config),

@@ -139,6 +139,14 @@ public final class NodeConfig {
     return Duration.of(micros, ChronoUnit.MICROS);
   }
 
+  public Duration getDuration(Setting setting, long minMillis, long maxMillis) {
+    Duration duration = getDuration(setting, minMillis);
+    if (duration.compareTo(Duration.ofMillis(maxMillis)) > 0) {
+      throw createInvalidValue(setting, "a duration of at most " + maxMillis + " ms");
+    }
+    return duration;
+  }
+
   /** Returns the HOST:PORT by which others reach the listener on {@code portSetting}. */
   public String getAdvertisedAddress(Setting portSetting) {
     Setting hostSetting = isSet(Setting.ADVERTISED_HOST) ? Setting.ADVERTISED_HOST : Setting.HOST;

@@ -65,6 +65,13 @@ public enum Setting {
       "N",
       "",
       "The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8."),
+  // Gain: 4 ms save about 30% of the CPU of 48 nodes at 3,000 messages/s. Off because the median
+  // latency then rises from 4 to 24 ms. Use it where idle cores are worth more than that latency.
+  // See journal/node-cost.md.
+  MIN_LOOP_PERIOD(
+      "TIME",
+      "0s",
+      "The least time between two iterations of the event loops, at most 10ms. A few ms save CPU on many lightly loaded nodes, and add about five times that to each call."),
   WARM_UP(
       "TIME",
       "20s",

@@ -59,6 +59,16 @@ class LoopPacerTest {
     assertThat(pacer.getPeriodNanos()).isZero();
   }
 
+  @Test
+  void keepsTheMinimumPeriodExceptWhileItIsSuspended() {
+    pacer.setMinPeriodNanos(3_000_000);
+    runLoad(0, 0.01);
+    assertThat(pacer.getPeriodNanos()).isEqualTo(3_000_000);
+
+    pacer.suspendPacing(1);
+    assertThat(pacer.getPeriodNanos()).isZero();
+  }
+
   /** A period of 2 ms halves the wait. Returns the final share of time in run queues. */
   private double runContention(double unpacedWaitShare) {
     double waitShare = 0;
