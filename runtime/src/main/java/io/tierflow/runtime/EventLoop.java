@@ -12,14 +12,11 @@ public interface EventLoop {
   Timer schedule(long delayNanos, Runnable task);
 
   /**
-   * Runs {@code task} at the multiple of {@code intervalNanos} that is nearest to one interval from
-   * now. Periodic work uses this, so that it shares its wake-ups and its writes to each peer. Call
-   * from this loop only.
+   * Like {@link #schedule}, for periodic work. A loop may move the task by up to half of {@code
+   * intervalNanos}, so that all such work shares its wake-ups and its writes to each peer.
    */
   default Timer scheduleTick(long intervalNanos, Runnable task) {
-    long halfNanos = intervalNanos / 2;
-    long excessNanos = (getMonotonicNanos() + halfNanos) % intervalNanos;
-    return schedule(intervalNanos + halfNanos - excessNanos, task);
+    return schedule(intervalNanos, task);
   }
 
   /** Never decreases, is not negative, and is comparable only within this process. */

@@ -55,6 +55,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public Timer scheduleTick(long intervalNanos, Runnable task) {
+    return schedule(AlignedClock.computeTickDelayNanos(getMonotonicNanos(), intervalNanos), task);
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return AlignedClock.getNanos();
   }

@@ -21,6 +21,12 @@ public final class AlignedClock {
     return System.nanoTime() - ORIGIN_NANOS;
   }
 
+  /** Returns the time until the multiple of {@code intervalNanos} nearest to one interval ahead. */
+  public static long computeTickDelayNanos(long nowNanos, long intervalNanos) {
+    long halfNanos = intervalNanos / 2;
+    return intervalNanos + halfNanos - (nowNanos + halfNanos) % intervalNanos;
+  }
+
   private static long findOriginNanos() {
     Instant now = Instant.now();
     long nowNanos = System.nanoTime();
