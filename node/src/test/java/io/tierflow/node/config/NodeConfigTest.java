@@ -51,6 +51,16 @@ class NodeConfigTest {
   }
 
   @Test
+  void refusesADurationAboveItsMaximum() throws IOException {
+    NodeConfig config = readConfig("min-loop-period: 10001us");
+
+    assertThat(config.getDuration(Setting.MIN_LOOP_PERIOD, 0, 11)).hasNanos(10_001_000);
+    assertThatThrownBy(() -> config.getDuration(Setting.MIN_LOOP_PERIOD, 0, 10))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("min-loop-period", "at most 10 ms");
+  }
+
+  @Test
   void ignoresTheVariablesOfAKubernetesServiceButNoMisspeltSetting() {
     Map<String, String> environment =
         Map.of(

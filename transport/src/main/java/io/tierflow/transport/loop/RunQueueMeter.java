@@ -15,13 +15,19 @@ final class RunQueueMeter {
   private static final Logger LOG = LoggerFactory.getLogger(RunQueueMeter.class);
 
   /** Holds the calling thread's CPU time, its time in run queues and its number of time slices. */
-  private static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
+  static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private final Path file;
   private volatile double waitShare;
-  private long sampleNanos = System.nanoTime();
+  private long sampleNanos;
   private long sampledWaitNanos;
+
+  RunQueueMeter(Path file, long nowNanos) {
+    this.file = file;
+    sampleNanos = nowNanos;
+  }
 
   /** Thread-safe. */
   double getWaitShare() {
@@ -34,11 +40,11 @@ final class RunQueueMeter {
       return;
     }
     try {
-      long waitNanos = Long.parseLong(Files.readString(STATISTICS_FILE).split(" ", -1)[1]);
+      long waitNanos = Long.parseLong(Files.readString(file).split(" ", -1)[1]);
       waitShare = Math.min(1, (double) (waitNanos - sampledWaitNanos) / (nowNanos - sampleNanos));
       sampledWaitNanos = waitNanos;
     } catch (IOException e) {
-      LOG.trace("Cannot read {}", STATISTICS_FILE, e);
+      LOG.trace("Cannot read {}", file, e);
       waitShare = 0;
     }
     sampleNanos = nowNanos;
