@@ -1,12 +1,12 @@
 package io.tierflow.transport;
 
-import io.tierflow.transport.loop.AlignedClock;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.Future;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.WallClock;
+import io.tierflow.transport.loop.AlignedClock;
 import io.tierflow.transport.loop.LoopPool;
 import io.tierflow.transport.loop.MovableLoop;
 import java.util.concurrent.RejectedExecutionException;

@@ -220,7 +220,10 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
             && demand.getSettledEventSequence() > registration.settledEventSequence;
     registration.recordDemand(demand);
     replaceConsumers(registration, demand.getSubscriptionsList());
-    registration.consumers.values().forEach(consumer -> queues.getQueue(consumer).onDemand(consumer));
+    registration
+        .consumers
+        .values()
+        .forEach(consumer -> queues.getQueue(consumer).onDemand(consumer));
     if (hasSettledLeases) {
       dispatchWaitingQueues();
     }

@@ -1,7 +1,7 @@
 package io.tierflow.gateway.jobs;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.WorkerMix;
