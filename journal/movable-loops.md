@@ -96,6 +96,8 @@ writes, three syncs and their wake-ups for each message. It looks fixed because 
 Not built: sending to the third replica only every few milliseconds. It would save about a fifth of those events, but a stall of the other follower would then
 reach the clients, and only that follower could win an election.
 
+[The cost of a node](node-cost.md) corrects this: idle work, the JIT compilers and the wait for a core all matter there.
+
 ## What is left
 
 grpc-java and Netty's HTTP/2 codec take 19% of a node at scale 1, without their system calls, in a flat profile. That is the largest cost on the path.

@@ -8,7 +8,7 @@ The explanation was that the [pacer](movable-loops.md) lets batches shrink until
 ## Method
 
 One cluster runs for several minutes, while a file switches the variant in all nodes every 8 s. Windows are 6 s, with 2,000 workers, 50,000 live instances and default settings.
-CPU time and the time in run queues come from each thread's `schedstat`. Every run ended with the checker, and had no violation. **A cell is one window**, unless it lists several.
+CPU time and the time in run queues come from each thread's `schedstat`. The runs that the tables quote on 3 and 48 nodes ended with the checker, and had no violation. Only the second run on 48 nodes had the warm-up, and gave the generator 5 cores of its own at high load. **A cell is one window**, unless it lists several.
 Two windows of one variant differ by up to a factor of 2 in p99, and by 5% in CPU. Latencies are publish p50 / p99 in ms.
 
 ## Where the 21 cores went
@@ -22,20 +22,20 @@ Two windows of one variant differ by up to a factor of 2 in p99, and by 5% in CP
 **Two fifths of the figure were the JIT.** Each JVM compiles the same code, for about 40 CPU seconds, and the warm-up's limit of 40 s covers only part of that on two thirds of a core.
 A measurement on 48 nodes therefore needs 3 minutes of load first.
 
-The rest is cold code. A message wakes loops 15 times, and the engine takes 260 us for a command that takes about 60 warm. No frame has more than 6% of the samples.
+The rest is cold code. A message wakes loops 15 times, and the engine takes 260 us for a command, several times its warm cost. No frame has more than 6% of the samples.
 
 ### Roofline
 
-Per message at 3,000/s, from the profile and the counts. At 62 messages/s per node, no delay under 16 ms can batch anything.
+Per message at 3,000/s, estimated from the profile and from counts of envelopes on six nodes. At 62 messages/s per node, no delay under 16 ms can batch anything.
 
-| Stage | Events | Measured, us | Floor with cold caches, us |
+| Stage | Events | Cost, us | Floor with cold caches, us |
 | --- | --- | --- | --- |
 | Idle work, with 2,000 long polls | | 900 | 300, estimated: 20 ticks a second |
 | Log | 4.2 syncs of 200 us | 830 | 830 |
 | Peer sockets, with encoding and parsing | 9 envelopes | 700 | 8 envelopes: 620 |
 | Sleeps and wake-ups of the loops | 15 | 300 | 11: 220 |
 | Engine, Raft, gateway, gRPC and state | | 1,200 | Falls with their code size |
-| **All** | | **3,900, or 11.7 cores** | **About 3,000, or 9 cores** |
+| **All** | | **3,900, or 11.8 cores** | **About 3,000, or 9 cores** |
 
 So 8 cores at that load need either fewer syncs and envelopes, which costs latency, or much less code per message.
 
@@ -67,7 +67,7 @@ A write to a loopback socket wakes the reader with the hint that the writer is a
 | Calls over 50 ms, % | 16.5, 7.3 | 5.6 | 3.2, 3.3 | 10.1, 9.2 |
 
 The best period is the one at which that wait is about a quarter, so `LoopPacer` now also controls for that. The signal needs no knowledge of the cluster's size.
-It is 8% on the 48 nodes at 3,000/s, and 3 to 14% on 3 nodes of 4 cores at 30,000/s, so neither is paced by it. Its price: beside other programs that
+It is 8% on the 48 nodes at 3,000/s, and about 3% per thread on 3 nodes of 4 cores at 30,000/s, so neither is paced by it. Its price: beside other programs that
 take the cores, a pause does not shorten the wait, and the period goes to its limit.
 
 ## Pacing at low load
@@ -79,13 +79,13 @@ No default should spend that latency to idle 3 more of 32 cores, so it is the se
 
 | Change | Own gain |
 | --- | --- |
-| All periodic work runs at multiples of its interval, in phase with the wall clock | 48 nodes without clients: 1.8 to 2.0 cores, against the earlier 3.5. Wake-ups of a loop thread on a small cluster: 92 a second instead of 300 |
+| All periodic work runs at multiples of its interval, in phase with the wall clock | 48 nodes without clients: 2.0 and 2.1 cores, against the earlier 3.5. Wake-ups of a loop thread on a small cluster: 92 a second instead of 300 |
 | The backlog checks of long polls start at whole seconds | Not measured by itself. They were an eighth of the envelopes at low load, two thirds of them quorum rounds, which gateways now share |
-| A demand visits only its own consumer while its queue is idle | Demands were 4.7% of the loops at 30,000/s |
+| A demand visits only its own consumer while its queue is idle | Demands fell from 4.7% to 2.7% of the loops at 30,000/s, in profiles of different builds |
 | Segments are zeroed in writes of 128 KiB, and then leave the page cache | 256 system calls per segment instead of 8,192. Zeroing was 2% of a node's CPU until the log has reached its retention |
 | Frames are parsed from one reused array | Not measured by itself. By count, one array less per request or response batch |
 
-2,000 idle workers, half of them with long polls, add 0.7 cores to the 48 nodes. The idle profile is flat: socket writes 10%, the partitions' tick 10%, sleeps 8%, reads 6%, Raft's tick 6%.
+2,000 idle workers, half of them with long polls, add 0.9 cores to the 48 nodes. The idle profile is flat: socket writes 10%, the partitions' tick 10%, sleeps 8%, reads 6%, Raft's tick 6%.
 
 The simulator keeps random phases. With aligned ones it ran once. Five cases of `StopCheckTest` then asked before a new cluster's second heartbeat. One seed of `SnapshotTest` needed a second transfer on a lossy network, and one exceeded a
 byte bound by 2%. One `FailoverTest` restarted a group whose demotion was still uncommitted after 15 s, and passed on later code. The last three were not analysed further.
@@ -104,11 +104,28 @@ byte bound by 2%. One `FailoverTest` restarted a group whose demotion was still 
 
 The guess was that keeping the main loop with the partitions halves the hops for free. That thread is then saturated, and its queue costs more than the hops.
 
+With the cheaper engine and gRPC server of later commits, the thresholds of the placement were varied. Cells are as above, one per window.
+
+| A thread gives up loops above | 30,000/s | 30,000/s, period 0.5 ms | 5,000/s |
+| --- | --- | --- | --- |
+| **95%** | 4.6; 15 / 94, 4.7; 14 / 48, 4.8; 14 / 58 | | 2.3; 2.6 / 30, 2.3; 2.5 / 8 |
+| 75% | 4.7; 13 / 53, 4.7; 13 / 62 | 5.6; 9.0 / 40 | |
+| 60% | 4.8; 14 / 55, 4.9; 13 / 63 | 5.5; 9.7 / 53 | 3.1; 2.6 / 9, 3.1; 2.5 / 9 |
+
+No variant reaches a p99 of 25 ms or a median of 2 ms, so the thresholds stay. At 30,000/s each node paused for collections 0.7 to 0.9% of the time, by up to 21 ms, and a message to another slot needs three commits with a p99 of 10 to 20 ms each.
+
 Not built:
 
 - **Peer connections per loop.** The prototype of that design cost 17% more CPU. On 48 nodes all loops share one thread, so it would remove no hop there.
 - **Fewer peers per gateway.** A relay adds two envelopes to each call, and saves writes only from 300,000 messages/s ([job credit](job-credits.md#thin-batches-on-48-nodes)).
 - **One buffer from the socket to the log.** An entry is already a view of its frame. Its copies are under 3% of the log writer, which spends two thirds of its time in the kernel.
+
+## What is left on 48 nodes
+
+- At 30,000/s the period stays at its limit of 4 ms, and the threads still wait a third of the time. A limit of 8 ms and a target of 15% were in a third run. Its host withheld about 11 cores, and it reached its time limit without a report.
+- The generator paused for collections 1.2 to 2% of the time on cores of its own, by up to 28 ms, and up to 4% and 114 ms among the nodes. That is part of every p99 above.
+- 48 logs on one virtual disk have an fsync p99 of 10 to 15 ms, even at 3,000/s.
+- `JobBroker.prepareDemands` visits all 64 partitions for each change of a worker's capacity: 3.6 to 4.6% of the loops.
 
 ## Tried without a gain
 
