@@ -65,3 +65,11 @@ All 21 removals fail. Four fail only in scripted scenarios at this number of see
   a retired partition, which never redirects.
 - The patch for `delete-after-record` deletes once the last chunk is sent. Deleting after the target's last
   acknowledgement should be safe too, since that follows its commit. That variant was not run.
+
+## Naming the detecting test
+
+With over 100 patches, all scenarios and 64 seeds for each would have taken about 14 hours on 8 shared cores. A patch now names the test that detected it last, `run.sh` tries that first, and every run stops at its first failure.
+Only a patch that passes its named test gets the whole set, so a stale name costs time and hides nothing.
+
+At a3a55d98, 79 patches outside admission, tokens and demotion were all detected, in about 25 minutes on a busy machine. Eight passed the first test that I named. Two of those names came from the table above:
+`last-chunk-after-commit` and `freeze-at-proposal` no longer fail their own scenarios, but fail `lostChunkIsNotSkipped`.
