@@ -41,6 +41,21 @@
 # Allow a host beyond loopback without security-dir. Only for a trusted network. (true|false)
 #insecure: false
 
+# Also accept the access tokens of this OpenID Connect provider. It needs security-dir. (URL)
+#oidc-issuer:
+
+# The value that a token's claim 'aud' must contain. (NAME)
+#oidc-audience: tierflow
+
+# The claim with a token's roles, as a JSON Pointer such as /realm_access/roles. (POINTER)
+#oidc-roles-claim: /roles
+
+# The id of a public client of the provider, with which the console offers a login. (ID)
+#oidc-console-client:
+
+# Append who deployed, cancelled or changed what to this file. It needs security-dir. Default: off. (FILE)
+#audit-log:
+
 # The failure domain. Replicas are spread over zones. (NAME)
 #zone:
 

@@ -23,7 +23,8 @@ security:
   enabled: true
   # The Secret with ca.crt, tls.crt and tls.key. Default: RELEASE-security.
   tlsSecret: ""
-  # The Secret with client.token, monitor.token and operator.token. Default: RELEASE-security.
+  # The Secret with client.token, monitor.token, operator.token and optionally reader.token.
+  # Default: RELEASE-security.
   tokenSecret: ""
 
 zones:

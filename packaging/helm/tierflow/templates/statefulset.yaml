@@ -146,6 +146,10 @@ spec:
                     - {key: client.token, path: client.token}
                     - {key: monitor.token, path: monitor.token}
                     - {key: operator.token, path: operator.token}
+              - secret:
+                  name: {{ include "tierflow.tokenSecret" . }}
+                  optional: true
+                  items: [{key: reader.token, path: reader.token}]
         {{- end }}
   volumeClaimTemplates:
     - metadata:

@@ -168,7 +168,11 @@ public final class ClientServer {
             Math.min(
                 FileDescriptors.getMaxClientConnectionCount(),
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
-    boolean requiresToken = !authorizer.checkCall(GatewayGrpc.SERVICE_NAME, null).isOk();
+    boolean requiresToken =
+        !authorizer
+            .checkCall(GatewayGrpc.getTopologyMethod().getFullMethodName(), null)
+            .status()
+            .isOk();
     return new ConnectionLimiter(
         maxCount, requiresToken ? MAX_ANONYMOUS_CONNECTIONS : maxCount, core::getClusterHealth);
   }

@@ -9,7 +9,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.http.HttpCall;
-import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,16 +41,11 @@ class AnonymousClientTest {
           threads,
           null,
           List.of(new HttpRoute("GET", "/", this::recordCall)),
-          new HttpFilter() {
-            @Override
-            public @Nullable HttpReply checkRequest(HttpCall call) {
-              return null;
+          call -> {
+            if (call.getHeader("authorization") == null) {
+              call.markAnonymous();
             }
-
-            @Override
-            public boolean isAuthenticated(HttpCall call) {
-              return call.getHeader("authorization") != null;
-            }
+            return null;
           },
           responseBudget);
 

@@ -13,6 +13,7 @@ import io.grpc.stub.MetadataUtils;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
@@ -97,7 +98,8 @@ class CallSheddingTest {
         null,
         null,
         List.of(),
-        (_, authorization) -> TOKEN.equals(authorization) ? Status.OK : Status.UNAUTHENTICATED,
+        (_, authorization) ->
+            new CallAccess(TOKEN.equals(authorization) ? Status.OK : Status.UNAUTHENTICATED, null),
         List.of(),
         _ -> null);
   }

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,7 @@ public final class NodeProcess {
   private final Duration shutdownGrace;
   private final long handoverTimeoutMillis;
   private final DeliveryFile deliveryFile;
+  private final @Nullable NodeSecurity security;
   private final boolean shortensLeases;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
@@ -70,7 +72,7 @@ public final class NodeProcess {
     shortensLeases = settings.core().engine().failedGatewayLeaseMillis() > 0;
     deliveryFile = new DeliveryFile(settings.dataDirectory());
     handoverTimeoutMillis = ReplicaHost.getMaxHandoverMillis(settings.core().raft()) + 1_000;
-    NodeSecurity security = settings.security();
+    security = settings.security();
     network =
         new NettyNetwork(
             threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
@@ -113,6 +115,7 @@ public final class NodeProcess {
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);
+      security.accessServices().start(settings.dataDirectory(), monitoring::addGauge);
     }
     warmUp =
         new WarmUp(
@@ -212,6 +215,9 @@ public final class NodeProcess {
     handedOver.completeOnTimeout(false, handoverTimeoutMillis, TimeUnit.MILLISECONDS).join();
     history.stop();
     clientServer.shutdown(CLIENT_DRAIN_TIMEOUT_MILLIS);
+    if (security != null) {
+      security.accessServices().stop();
+    }
     saveUnconfirmedDeliveries();
     network.close();
     threads.stop();
@@ -244,7 +250,6 @@ public final class NodeProcess {
       ProcessCache processes,
       Monitoring monitoring)
       throws IOException {
-    NodeSecurity security = settings.security();
     ClientServerSettings serverSettings =
         new ClientServerSettings(
             settings.host(),
@@ -257,10 +262,14 @@ public final class NodeProcess {
                 AdminService.createService(context.loop(), core),
                 monitoring.getHealthService(),
                 history.createService()),
-            security == null ? GrpcAuthorizer.ALLOW_ALL : security.accessControl(),
-            Stream.concat(monitoring.createRoutes().stream(), ConsoleFiles.createRoutes().stream())
+            security == null ? GrpcAuthorizer.ALLOW_ALL : security.getAccessControl(),
+            Stream.concat(
+                    monitoring.createRoutes().stream(),
+                    ConsoleFiles.createRoutes(
+                        security == null ? null : security.accessServices().getConsoleLogin())
+                        .stream())
                 .toList(),
-            security == null ? _ -> null : security.accessControl());
+            security == null ? _ -> null : security.getAccessControl());
     ControlClient control =
         (request, timeoutMillis, callback) ->
             context

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tierflow.gateway.connections.CallRecorder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +30,7 @@ public final class HttpCall {
   /** If set, this answers the call when it is its turn. */
   @Nullable HttpReply refusal;
 
+  @Nullable CallRecorder recorder;
   List<String> pathParameters = List.of();
   @Nullable Runnable disconnectListener;
   Consumer<Boolean> writeListener = _ -> {};
@@ -67,6 +69,16 @@ public final class HttpCall {
    */
   public byte[] getBody() {
     return body;
+  }
+
+  /** For an {@link HttpFilter}, if the call has no valid token. Its body is then discarded. */
+  public void markAnonymous() {
+    isAuthenticated = false;
+  }
+
+  /** For an {@link HttpFilter}. */
+  public void setRecorder(@Nullable CallRecorder recorder) {
+    this.recorder = recorder;
   }
 
   void setBody(byte[] newBody) {
@@ -122,6 +134,9 @@ public final class HttpCall {
   /** Thread-safe. Only the first call has an effect. */
   public void respond(HttpReply reply) {
     if (isAnswered.compareAndSet(false, true)) {
+      if (recorder != null) {
+        recorder.recordOutcome(Integer.toString(reply.status()), reply);
+      }
       connection.sendReply(this, reply);
     }
   }

@@ -144,14 +144,13 @@ public final class HttpServer {
 
   /** Sets the call's refusal and authentication from its headers. */
   void checkAccess(HttpCall call) {
-    call.isAuthenticated = filter.isAuthenticated(call);
+    call.isAuthenticated = true;
+    call.refusal = filter.checkRequest(call);
     if (isForeignRequest(call)) {
       call.setRefusal(
           403,
           "PERMISSION_DENIED",
           "The Origin header must name this server, and on a loopback listener so must Host");
-    } else {
-      call.refusal = filter.checkRequest(call);
     }
   }
 
@@ -205,6 +204,9 @@ public final class HttpServer {
       if (matcher.matches()) {
         call.pathParameters =
             IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList();
+        if (call.recorder != null) {
+          call.recorder.recordRequest(null);
+        }
         candidate.route().handler().handleCall(call);
         return;
       }

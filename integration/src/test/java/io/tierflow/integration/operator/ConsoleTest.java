@@ -1,23 +1,20 @@
 package io.tierflow.integration.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.camunda.client.CamundaClient;
 import io.camunda.client.api.response.ActivatedJob;
 import io.camunda.zeebe.model.bpmn.Bpmn;
+import io.tierflow.integration.support.Browsers;
 import io.tierflow.integration.support.TestCluster;
 import io.tierflow.loadtest.chaos.ClusterStatus;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -27,8 +24,6 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The console in headless Chromium. Screenshots go to target/screenshots. */
 @Tag("process")
@@ -43,27 +38,7 @@ class ConsoleTest {
 
   @BeforeEach
   void startBrowser() {
-    Optional<File> chromium = findProgram("chromium");
-    Optional<File> driver = findProgram("chromedriver");
-    assumeTrue(chromium.isPresent() && driver.isPresent(), "chromium or chromedriver is missing");
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(chromium.get())
-            .addArguments(
-                "--headless",
-                "--window-size=1360,1300",
-                "--disable-gpu",
-                "--disable-dev-shm-usage",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    options.setAcceptInsecureCerts(true);
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+    browser = Browsers.startBrowser();
   }
 
   @AfterEach
@@ -471,12 +446,5 @@ class ConsoleTest {
     Files.write(
         Files.createDirectories(Path.of("target/screenshots")).resolve(name + ".png"),
         browser.getScreenshotAs(OutputType.BYTES));
-  }
-
-  private static Optional<File> findProgram(String name) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

@@ -43,6 +43,25 @@ public enum Setting {
       "true|false",
       "false",
       "Allow a host beyond loopback without security-dir. Only for a trusted network."),
+  OIDC_ISSUER(
+      "URL",
+      "",
+      "Also accept the access tokens of this OpenID Connect provider. It needs security-dir."),
+  OIDC_AUDIENCE("NAME", "tierflow", "The value that a token's claim 'aud' must contain."),
+  OIDC_ROLES_CLAIM(
+      "POINTER",
+      "/roles",
+      "The claim with a token's roles, as a JSON Pointer such as /realm_access/roles."),
+  OIDC_CONSOLE_CLIENT(
+      "ID",
+      "",
+      "The id of a public client of the provider, with which the console offers a login."),
+  // Gain: a record of each change and its author. Off because nothing rotates the file, and a node
+  // that cannot write it refuses changes. Turn it on with a log collector. See journal/access.md.
+  AUDIT_LOG(
+      "FILE",
+      "",
+      "Append who deployed, cancelled or changed what to this file. It needs security-dir. Default: off."),
   ZONE("NAME", "", "The failure domain. Replicas are spread over zones."),
   PARTITIONS("N", "4", "The partition count of a new cluster. Ignored afterwards."),
   REPLICAS("N", "", "The replication factor of a new cluster. Default: 3, or all of fewer nodes."),

@@ -89,6 +89,8 @@ final class MetricDescriptions implements MeterFilter {
           entry("loop.busy.seconds", "Time that an event loop has spent on tasks and sockets"),
           entry("client.connections", "Open connections on the gRPC and HTTP ports"),
           entry("client.connections.limit", "Limit of the connections on the gRPC and HTTP ports"),
+          entry("oidc.provider.up", "0 if the last fetch of the provider's keys has failed"),
+          entry("audit.queued.bytes", "Size of the audit records that are not yet written"),
           entry(
               "certificate.expiry.timestamp.seconds",
               "End of the validity of the node's certificate, in Unix time"));

@@ -1,37 +1,62 @@
 package io.tierflow.node.security;
 
+import static java.util.stream.Collectors.joining;
+
 import io.grpc.Status;
+import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.node.security.Authentication.Refusal;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides which role each gRPC service and HTTP path requires. An unknown one requires OPERATOR.
- */
+/** Authenticates each gRPC and HTTP call, checks its {@link Permission}, and starts its audit. */
 public final class AccessControl implements GrpcAuthorizer, HttpFilter {
-  private static final Status UNAUTHENTICATED =
-      Status.UNAUTHENTICATED.withDescription(
+  private static final String SCHEME = "Bearer ";
+  private static final Refusal UNKNOWN_TOKEN =
+      Refusal.createUnauthenticated(
           "The header 'Authorization: Bearer TOKEN' is missing, or its token is unknown");
+  private static final Status AUDIT_LOG_FULL =
+      Status.UNAVAILABLE.withDescription(
+          "This node cannot write its audit log. Use another node, and see this one's log");
 
   private final Tokens tokens;
+  private final @Nullable JwtVerifier jwtVerifier;
+  private final @Nullable AuditLog auditLog;
 
-  AccessControl(Tokens tokens) {
+  AccessControl(Tokens tokens, @Nullable JwtVerifier jwtVerifier, @Nullable AuditLog auditLog) {
     this.tokens = tokens;
+    this.jwtVerifier = jwtVerifier;
+    this.auditLog = auditLog;
   }
 
   @Override
   public @Nullable HttpReply checkRequest(HttpCall call) {
-    Status status = checkRole(getPathRole(call.getPath()), call.getHeader("authorization"));
+    // Only once: a second check could accept a call whose body the first has had discarded.
+    Authentication caller = authenticateCaller(call.getHeader("authorization"));
+    if (!(caller instanceof Identity identity) || identity.roles().isEmpty()) {
+      call.markAnonymous();
+    }
+    CallAccess access =
+        checkPermission(
+            Permission.findForHttp(call.getMethod(), call.getPath()),
+            call.getMethod() + " " + call.getPath(),
+            caller);
+    call.setRecorder(access.recorder());
+    Status status = access.status();
     if (status.isOk()) {
       return null;
     }
     HttpReply problem =
         HttpReply.createProblem(
-            status.getCode() == Status.Code.UNAUTHENTICATED ? 401 : 403,
+            switch (status.getCode()) {
+              case UNAUTHENTICATED -> 401;
+              case PERMISSION_DENIED -> 403;
+              default -> 503;
+            },
             status.getCode().name(),
             String.valueOf(status.getDescription()),
             call.getPath());
@@ -43,53 +68,64 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
   }
 
   @Override
-  public boolean isAuthenticated(HttpCall call) {
-    return tokens.findRole(call.getHeader("authorization")) != null;
+  public CallAccess checkCall(String methodName, @Nullable String authorization) {
+    return checkPermission(
+        Permission.findForGrpc(methodName), methodName, authenticateCaller(authorization));
   }
 
-  @Override
-  public Status checkCall(@Nullable String serviceName, @Nullable String authorization) {
-    return checkRole(getServiceRole(serviceName), authorization);
-  }
-
-  /** Health checks are open, because load balancers send no token and receive only the status. */
-  private static @Nullable Role getServiceRole(@Nullable String serviceName) {
-    return switch (serviceName) {
-      case HEALTH_SERVICE_NAME -> null;
-      case "gateway_protocol.Gateway", "tierflow.v1.Feed", "tierflow.v1.Query" -> Role.CLIENT;
-      case null, default -> Role.OPERATOR;
+  private CallAccess checkPermission(
+      Permission permission, String operation, Authentication caller) {
+    if (permission == Permission.OPEN) {
+      return CallAccess.ALLOWED;
+    }
+    return switch (caller) {
+      case Refusal(Status status) -> new CallAccess(status, null);
+      case Identity identity when auditLog != null && permission.isAudited() ->
+          checkAuditedCall(auditLog, permission, operation, identity);
+      case Identity identity ->
+          permission.isGrantedTo(identity) ? CallAccess.ALLOWED : denyCall(permission, identity);
     };
   }
 
-  /** The console's static files are open: they contain no data, and they ask for the token. */
-  private static @Nullable Role getPathRole(String path) {
-    if (path.startsWith("/v2/")) {
-      // Clients use it as a health check, and it has no body.
-      return path.equals("/v2/status") ? null : Role.CLIENT;
+  private static CallAccess checkAuditedCall(
+      AuditLog log, Permission permission, String operation, Identity identity) {
+    if (log.isFull()) {
+      return new CallAccess(AUDIT_LOG_FULL, null);
     }
-    if (path.equals("/")
-        || path.startsWith("/assets/")
-        || path.equals("/health/live")
-        || path.equals("/health/ready")) {
-      return null;
+    AuditedCall call = new AuditedCall(log, identity, operation);
+    if (permission.isGrantedTo(identity)) {
+      return new CallAccess(Status.OK, call);
     }
-    return Set.of("/metrics", "/status", "/health/can-stop").contains(path)
-        ? Role.MONITOR
-        : Role.OPERATOR;
+    call.recordDenial();
+    return denyCall(permission, identity);
   }
 
-  private Status checkRole(@Nullable Role required, @Nullable String authorization) {
-    if (required == null) {
-      return Status.OK;
+  private static CallAccess denyCall(Permission permission, Identity identity) {
+    return new CallAccess(
+        Status.PERMISSION_DENIED.withDescription(
+            "This call requires the role %s, but the token has %s"
+                .formatted(
+                    formatRoles(permission.getRoles(), " or "),
+                    identity.roles().isEmpty()
+                        ? "none in the claim that oidc-roles-claim names"
+                        : "the role " + formatRoles(identity.roles(), " and "))),
+        null);
+  }
+
+  private static String formatRoles(Set<Role> roles, String conjunction) {
+    return roles.stream().sorted().map(Role::getLabel).collect(joining(conjunction));
+  }
+
+  private Authentication authenticateCaller(@Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      return UNKNOWN_TOKEN;
     }
-    Role role = tokens.findRole(authorization);
-    if (role == null) {
-      return UNAUTHENTICATED;
+    String token = authorization.substring(SCHEME.length());
+    Identity identity = tokens.findIdentity(token);
+    if (identity != null) {
+      return identity;
     }
-    return role.includesRole(required)
-        ? Status.OK
-        : Status.PERMISSION_DENIED.withDescription(
-            "This call requires the role %s, but the token has the role %s"
-                .formatted(required.getLabel(), role.getLabel()));
+    return jwtVerifier == null ? UNKNOWN_TOKEN : jwtVerifier.verifyToken(token);
   }
 }

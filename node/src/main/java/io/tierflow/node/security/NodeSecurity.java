@@ -36,7 +36,7 @@ public record NodeSecurity(
     TlsContexts clusterContexts,
     SslContext grpcContext,
     SslContext httpContext,
-    AccessControl accessControl,
+    AccessServices accessServices,
     Instant certificateExpiry) {
   public static final String CA_FILE_NAME = "ca.crt";
   public static final String CERTIFICATE_FILE_NAME = "tls.crt";
@@ -54,7 +54,7 @@ public record NodeSecurity(
       }
       Path directory = Path.of(config.getString(Setting.SECURITY_DIR));
       try {
-        NodeSecurity security = readDirectory(directory);
+        NodeSecurity security = readDirectory(directory, config);
         security.verifyHandshake(
             HostAndPort.fromString(config.getAdvertisedAddress(Setting.CLUSTER_PORT)).getHost());
         return security;
@@ -63,6 +63,11 @@ public record NodeSecurity(
             "Cannot use the security-dir %s: %s. 'tierflow certificates' generates its files"
                 .formatted(
                     directory, failure instanceof IOException ? failure : failure.getMessage()));
+      }
+    }
+    for (Setting setting : List.of(Setting.OIDC_ISSUER, Setting.AUDIT_LOG)) {
+      if (config.isSet(setting)) {
+        throw config.createInvalidValue(setting, "empty, because security-dir is not set");
       }
     }
     if (!isLoopback(config)) {
@@ -74,6 +79,10 @@ public record NodeSecurity(
       LOG.warn("No TLS and no tokens: whoever reaches this node's ports controls the cluster");
     }
     return null;
+  }
+
+  public AccessControl getAccessControl() {
+    return accessServices.getAccessControl();
   }
 
   public static X509Certificate readCertificate(Path file)
@@ -120,7 +129,7 @@ public record NodeSecurity(
     return buffers.length > 0;
   }
 
-  private static NodeSecurity readDirectory(Path directory)
+  private static NodeSecurity readDirectory(Path directory, NodeConfig config)
       throws IOException, CertificateException {
     File authority = directory.resolve(CA_FILE_NAME).toFile();
     File chain = directory.resolve(CERTIFICATE_FILE_NAME).toFile();
@@ -145,7 +154,7 @@ public record NodeSecurity(
             tokens.getTokens(Role.OPERATOR)),
         GrpcSslContexts.forServer(chain, key).build(),
         SslContextBuilder.forServer(chain, key).build(),
-        new AccessControl(tokens),
+        new AccessServices(config, tokens),
         certificate.getNotAfter().toInstant());
   }
 

@@ -8,7 +8,9 @@ public enum Role {
   CLIENT,
   /** Reads metrics and the cluster's status, but no instance. */
   MONITOR,
-  /** Has both other roles, and changes the cluster. */
+  /** Reads instances, and what a monitor reads. It changes nothing. */
+  READER,
+  /** Has all other roles, and changes the cluster. */
   OPERATOR;
 
   public String getLabel() {
@@ -17,9 +19,5 @@ public enum Role {
 
   public String getTokenFileName() {
     return getLabel() + ".token";
-  }
-
-  boolean includesRole(Role required) {
-    return this == required || this == OPERATOR;
   }
 }

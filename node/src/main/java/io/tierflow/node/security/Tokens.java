@@ -2,6 +2,7 @@ package io.tierflow.node.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tierflow.node.config.ConfigException;
 import java.io.IOException;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The bearer tokens that a node accepts. Immutable. No message ever contains a token. */
 final class Tokens {
-  private static final String SCHEME = "Bearer ";
+  private static final int FINGERPRINT_LENGTH = 8;
   private static final int MIN_TOKEN_LENGTH = 20;
 
-  private record Grant(byte[] token, Role role) {}
+  private record Grant(byte[] token, Identity identity) {}
 
   private final List<Grant> grants = new ArrayList<>();
 
@@ -28,6 +29,10 @@ final class Tokens {
     Set<String> seenTokens = new HashSet<>();
     for (Role role : Role.values()) {
       Path file = directory.resolve(role.getTokenFileName());
+      // Security directories of release 0.3.0 and earlier lack it.
+      if (role == Role.READER && Files.notExists(file)) {
+        continue;
+      }
       for (String line : Files.readAllLines(file, ISO_8859_1)) {
         String token = line.strip();
         if (token.isEmpty()) {
@@ -38,31 +43,34 @@ final class Tokens {
               "Each line of %s must be a unique token of at least %d ASCII characters without spaces"
                   .formatted(file, MIN_TOKEN_LENGTH));
         }
-        grants.add(new Grant(token.getBytes(ISO_8859_1), role));
+        grants.add(new Grant(token.getBytes(ISO_8859_1), createIdentity(token, role)));
       }
     }
   }
 
   List<ByteString> getTokens(Role role) {
     return grants.stream()
-        .filter(grant -> grant.role() == role)
+        .filter(grant -> grant.identity().roles().contains(role))
         .map(grant -> ByteString.copyFrom(grant.token()))
         .toList();
   }
 
-  /** Returns the role for an Authorization header, in a time that reveals nothing of any token. */
-  @Nullable Role findRole(@Nullable String authorization) {
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      return null;
-    }
-    byte[] presented = authorization.substring(SCHEME.length()).getBytes(ISO_8859_1);
-    Role role = null;
+  /** Takes a time that reveals nothing of any known token. */
+  @Nullable Identity findIdentity(String token) {
+    byte[] presented = token.getBytes(ISO_8859_1);
+    Identity identity = null;
     for (Grant grant : grants) {
-      if (MessageDigest.isEqual(presented, grant.token())) {
-        role = grant.role();
+      // The time follows the length of the first argument, and a JWT is long.
+      if (MessageDigest.isEqual(grant.token(), presented)) {
+        identity = grant.identity();
       }
     }
-    return role;
+    return identity;
+  }
+
+  private static Identity createIdentity(String token, Role role) {
+    String digest = Hashing.sha256().hashString(token, ISO_8859_1).toString();
+    return new Identity(
+        "sha256:" + digest.substring(0, FINGERPRINT_LENGTH), role.getTokenFileName(), Set.of(role));
   }
 }

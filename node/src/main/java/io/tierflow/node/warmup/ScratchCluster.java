@@ -9,6 +9,7 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.ClientServer;
 import io.tierflow.gateway.ClientServerSettings;
 import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.node.monitoring.EventMetrics;
@@ -99,8 +100,9 @@ public final class ScratchCluster implements AutoCloseable {
                 List.of(),
                 (_, authorization) ->
                     secret.equals(authorization)
-                        ? Status.OK
-                        : Status.UNAUTHENTICATED.withDescription("This port is internal"),
+                        ? CallAccess.ALLOWED
+                        : new CallAccess(
+                            Status.UNAUTHENTICATED.withDescription("This port is internal"), null),
                 List.of(),
                 _ -> new HttpReply(403, "text/plain", new byte[0], Map.of())),
             core.getGateway(),

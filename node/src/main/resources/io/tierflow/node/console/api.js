@@ -1,11 +1,10 @@
-const TOKEN_KEY = 'tierflow-token';
-const TIMEOUT_MILLIS = 10_000;
+import { getToken } from './login.js';
 
-export const storeToken = token => sessionStorage.setItem(TOKEN_KEY, token);
+const TIMEOUT_MILLIS = 10_000;
 
 /** Sends a GET, or a POST if `body` is given. A failed answer throws an Error with its `status`. */
 export async function fetchJson(path, body, reviver) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
+  const token = await getToken();
   const response = await fetch(path, {
     method: body ? 'POST' : 'GET',
     body: body && JSON.stringify(body),

@@ -1,7 +1,8 @@
-import { fetchJson, storeToken } from './api.js';
+import { fetchJson } from './api.js';
 import { createConsoleLink, renderCluster } from './cluster.js';
 import { createElement, formatTime, getElement, setChildren } from './dom.js';
 import { listIncidents, listNextIncidents, lookUpInstances } from './instances.js';
+import { fetchLoginSettings, finishLogin, startLogin, storeToken } from './login.js';
 import { recordTraffic, renderPlots } from './traffic.js';
 
 const REFRESH_INTERVAL_MILLIS = 1000;
@@ -54,11 +55,16 @@ function showSignIn(error) {
   isStale = true;
   getElement('dashboard').hidden = true;
   getElement('sign-in').hidden = false;
-  if (error.hasSentToken) {
+  if (error.hasSentToken || error.isLoginFailure) {
     Object.assign(getElement('sign-in-reason'), { className: 'bad', textContent: error.message });
   }
   showHealth('muted', 'Signed out', []);
   getElement('token').focus();
+  fetchLoginSettings().then(settings => { getElement('log-in').hidden = !settings; });
+}
+
+function showLoginFailure(error) {
+  showSignIn({ message: `The login failed: ${error.message}`, isLoginFailure: true });
 }
 
 /** Repeats itself, except while the sign-in form is shown. */
@@ -88,4 +94,5 @@ handleSubmit('sign-in', () => {
 });
 getElement('refresh-incidents').addEventListener('click', () => listIncidents());
 getElement('more-incidents').addEventListener('click', listNextIncidents);
-refreshStatus();
+getElement('log-in').addEventListener('click', () => startLogin().catch(showLoginFailure));
+finishLogin().then(refreshStatus, showLoginFailure);

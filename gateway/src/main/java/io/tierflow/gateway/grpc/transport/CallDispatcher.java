@@ -1,6 +1,5 @@
 package io.tierflow.gateway.grpc.transport;
 
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +11,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.shedding.CallShedder;
 import java.util.ArrayList;
@@ -96,12 +96,12 @@ final class CallDispatcher extends Http2FrameAdapter {
           streamId, Http2Error.PROTOCOL_ERROR, "A request has no trailers");
     }
     GrpcMethod<?, ?> method = server.findMethod(headers.path());
-    Status status = checkCall(method, headers);
-    if (method == null || !status.isOk()) {
-      refuseCall(stream, status, endsStream);
+    CallAccess access = checkCall(method, headers);
+    if (method == null || !access.status().isOk()) {
+      refuseCall(stream, access.status(), endsStream);
       return;
     }
-    GrpcCall<?, ?> call = new GrpcCall<>(this, stream, method, headers);
+    GrpcCall<?, ?> call = new GrpcCall<>(this, stream, method, headers, access.recorder());
     stream.setProperty(callKey, call);
     if (!method.isHealthCheck()) {
       client.markAuthenticated();
@@ -153,25 +153,22 @@ final class CallDispatcher extends Http2FrameAdapter {
   /**
    * The token precedes the method, so that a client without one learns nothing about the methods.
    */
-  private Status checkCall(@Nullable GrpcMethod<?, ?> method, Http2Headers headers) {
+  private CallAccess checkCall(@Nullable GrpcMethod<?, ?> method, Http2Headers headers) {
     Status protocolStatus = GrpcHeaders.checkRequest(headers);
     if (!protocolStatus.isOk()) {
-      return protocolStatus;
+      return new CallAccess(protocolStatus, null);
     }
-    String unknownName =
-        method == null ? Objects.toString(headers.path(), "").replaceFirst("^/", "") : "";
-    Status status =
+    String methodName =
+        method == null
+            ? Objects.toString(headers.path(), "").replaceFirst("^/", "")
+            : method.descriptor().getFullMethodName();
+    CallAccess access =
         server.authorizer.checkCall(
-            method == null
-                ? MethodDescriptor.extractFullServiceName(unknownName)
-                : method.descriptor().getServiceName(),
-            Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null));
-    if (!status.isOk()) {
-      return status;
-    }
-    return method == null
-        ? Status.UNIMPLEMENTED.withDescription("Method not found: " + unknownName)
-        : Status.OK;
+            methodName, Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null));
+    return method == null && access.status().isOk()
+        ? new CallAccess(
+            Status.UNIMPLEMENTED.withDescription("Method not found: " + methodName), null)
+        : access;
   }
 
   private static long estimateCallBytes(Http2Headers headers) {

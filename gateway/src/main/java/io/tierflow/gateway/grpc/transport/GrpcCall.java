@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.concurrent.EventExecutor;
 import io.tierflow.gateway.connections.BufferBudget;
+import io.tierflow.gateway.connections.CallRecorder;
 import io.tierflow.gateway.connections.ClientConnection;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -36,6 +37,7 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
   final Http2Stream stream;
   final GrpcMethod<Q, R> method;
   final RequestReader<Q> reader;
+  final @Nullable CallRecorder recorder;
   final long timeoutNanos;
   final long startNanos = System.nanoTime();
   long chargedBytes;
@@ -56,7 +58,9 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
       CallDispatcher dispatcher,
       Http2Stream stream,
       GrpcMethod<Q, R> method,
-      Http2Headers headers) {
+      Http2Headers headers,
+      @Nullable CallRecorder recorder) {
+    this.recorder = recorder;
     this.dispatcher = dispatcher;
     this.stream = stream;
     this.method = method;
@@ -110,6 +114,7 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
 
   @Override
   public void sendMessage(R message) {
+    recordOutcome(Status.Code.OK.name(), message);
     if (!isOpen()) {
       return;
     }
@@ -136,6 +141,7 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
   }
 
   public void close(Status result) {
+    recordOutcome(result.getCode().name(), null);
     if (isOpen()) {
       status = result;
       reader.discardInput();
@@ -205,6 +211,7 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
       return;
     }
     isFinished = true;
+    recordOutcome(CallRecorder.UNKNOWN_STATUS, null);
     if (!isComplete) {
       isCancelled = true;
     }
@@ -222,6 +229,12 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
     }
     if (isStarted && (status == null || !status.isOk()) && client.isNodeIsolated()) {
       client.closeGracefully();
+    }
+  }
+
+  private void recordOutcome(String outcome, @Nullable R message) {
+    if (recorder != null) {
+      recorder.recordOutcome(outcome, message);
     }
   }
 

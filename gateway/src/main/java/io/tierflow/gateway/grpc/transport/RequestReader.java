@@ -2,6 +2,7 @@ package io.tierflow.gateway.grpc.transport;
 
 import static io.tierflow.gateway.grpc.transport.ResponseWriter.MESSAGE_PREFIX_BYTES;
 
+import com.google.protobuf.Message;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
@@ -126,6 +127,9 @@ final class RequestReader<Q> {
       Q request = parseRequest(input);
       if (request != null) {
         discardInput();
+        if (call.recorder != null) {
+          call.recorder.recordRequest((Message) request);
+        }
         call.startHandler();
         call.notifyListener(listener -> listener.onMessage(request));
         call.notifyListener(ServerCall.Listener::onHalfClose);

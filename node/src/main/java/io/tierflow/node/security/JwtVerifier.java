@@ -1,0 +1,151 @@
+package io.tierflow.node.security;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import io.grpc.Status;
+import io.tierflow.node.security.Authentication.Refusal;
+import java.text.ParseException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies the access tokens of an OpenID Connect provider. Thread-safe, and does no I/O. */
+final class JwtVerifier {
+  /** A provider's roles are shared by applications, so a plain "operator" must grant nothing. */
+  private static final String ROLE_PREFIX = "tierflow-";
+
+  private static final int MAX_CLOCK_SKEW_SECONDS = 5;
+  private static final int MAX_CACHED_TOKEN_BYTES = 32 << 20;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Without HMAC, for which a public key would serve as the secret. */
+  private static final Set<JWSAlgorithm> ALGORITHMS =
+      Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC).immutableCopy();
+
+  private static final Refusal MALFORMED =
+      Refusal.createUnauthenticated("The token is neither a known static one nor a signed JWT");
+  private static final Refusal KEY_PENDING =
+      new Refusal(
+          Status.UNAVAILABLE.withDescription(
+              "The node has not yet fetched the token's key from the provider. Repeat the call"));
+
+  /** It holds until {@code expiry}, and only while the provider's keys are {@code keys}. */
+  private record Verification(Identity identity, Instant expiry, JWKSet keys) {}
+
+  private final OidcSettings settings;
+  private final ProviderKeys providerKeys;
+  private final InstantSource clock;
+  private final DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier;
+
+  /** Holds only valid tokens, so that no anonymous caller can displace them. */
+  private final Cache<String, Verification> verificationByToken =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_CACHED_TOKEN_BYTES)
+          .weigher((String token, Verification _) -> 2 * token.length())
+          .build();
+
+  JwtVerifier(OidcSettings settings, ProviderKeys providerKeys, InstantSource clock) {
+    this.settings = settings;
+    this.providerKeys = providerKeys;
+    this.clock = clock;
+    claimsVerifier =
+        new DefaultJWTClaimsVerifier<>(
+            settings.audience(),
+            new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
+            Set.of("exp", "sub")) {
+          @Override
+          protected Date currentTime() {
+            return Date.from(clock.instant());
+          }
+        };
+    claimsVerifier.setMaxClockSkew(MAX_CLOCK_SKEW_SECONDS);
+  }
+
+  Authentication verifyToken(String token) {
+    ProviderKeys.Snapshot snapshot = providerKeys.getSnapshot();
+    Verification cached = verificationByToken.getIfPresent(token);
+    if (cached != null
+        && cached.keys().equals(snapshot.keys())
+        && clock.instant().isBefore(cached.expiry())) {
+      return cached.identity();
+    }
+    try {
+      return verifyNewToken(token, snapshot);
+    } catch (BadJOSEException | JOSEException failure) {
+      return Refusal.createUnauthenticated("The token is invalid: " + failure.getMessage());
+    } catch (ParseException | RuntimeException _) {
+      return MALFORMED;
+    }
+  }
+
+  private Authentication verifyNewToken(String token, ProviderKeys.Snapshot snapshot)
+      throws ParseException, BadJOSEException, JOSEException {
+    SignedJWT jwt = SignedJWT.parse(token);
+    // Before the signature, so that a foreign or expired token causes no fetch.
+    claimsVerifier.verify(jwt.getJWTClaimsSet(), null);
+    JWSVerificationKeySelector<SecurityContext> selector =
+        new JWSVerificationKeySelector<>(ALGORITHMS, new ImmutableJWKSet<>(snapshot.keys()));
+    if (selector.isAllowed(jwt.getHeader().getAlgorithm())
+        && selector.selectJWSKeys(jwt.getHeader(), null).isEmpty()
+        && providerKeys.requestKey(snapshot, Objects.toString(jwt.getHeader().getKeyID()))) {
+      return KEY_PENDING;
+    }
+    DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(selector);
+    processor.setJWTClaimsSetVerifier(claimsVerifier);
+    JWTClaimsSet claims = processor.process(jwt, null);
+    JsonNode claimTree = MAPPER.valueToTree(claims.toJSONObject());
+    Identity identity =
+        new Identity(claims.getSubject(), findName(claimTree), findRoles(claimTree));
+    verificationByToken.put(
+        token, new Verification(identity, claims.getExpirationTime().toInstant(), snapshot.keys()));
+    return identity;
+  }
+
+  private static @Nullable String findName(JsonNode claims) {
+    return Stream.of("preferred_username", "client_id", "azp")
+        .map(claims::path)
+        .filter(JsonNode::isTextual)
+        .map(JsonNode::textValue)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The claim is an array, or a text of words as in "scope". */
+  private Set<Role> findRoles(JsonNode claims) {
+    JsonNode claim = claims.at(settings.rolesClaim());
+    List<String> names =
+        claim.isArray()
+            ? claim.valueStream().map(JsonNode::asText).toList()
+            : List.of(claim.asText().split(" ", -1));
+    return Arrays.stream(Role.values())
+        .filter(role -> names.contains(ROLE_PREFIX + role.getLabel()))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -1,0 +1,214 @@
+package io.tierflow.node.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.grpc.Status;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against a provider on loopback that serves only its discovery document and its keys. */
+@Timeout(60)
+@SuppressWarnings("NullAway.Init") // startProvider assigns the fields.
+class JwtVerifierTest {
+  private static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
+
+  @TempDir Path directory;
+  private final AtomicInteger fetchCount = new AtomicInteger();
+  private volatile JWKSet publishedKeys;
+  private HttpServer provider;
+  private String issuer;
+  private ECKey key;
+  private ProviderKeys providerKeys;
+  private JwtVerifier verifier;
+  private Instant now = START;
+
+  @BeforeEach
+  void startProvider() throws Exception {
+    key = generateKey("first");
+    publishedKeys = new JWKSet(key);
+    provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    issuer = "http://127.0.0.1:" + provider.getAddress().getPort();
+    String discovery = "{\"issuer\": \"%s\", \"jwks_uri\": \"%<s/keys\"}".formatted(issuer);
+    provider.createContext("/.well-known/", exchange -> sendText(exchange, discovery));
+    provider.createContext(
+        "/keys",
+        exchange -> {
+          fetchCount.incrementAndGet();
+          sendText(exchange, publishedKeys.toString());
+        });
+    provider.start();
+    startVerifier(issuer);
+    waitUntil(() -> Files.exists(directory.resolve("oidc-keys")));
+  }
+
+  @AfterEach
+  void stopProvider() {
+    providerKeys.close();
+    provider.stop(0);
+  }
+
+  @Test
+  void onlyPrefixedNamesAreRoles() throws Exception {
+    List<String> names = List.of("operator", "tierflow-reader", "tierflow-client", "tierflow-x");
+    Identity expected = new Identity("id-1", "worker", Set.of(Role.CLIENT, Role.READER));
+
+    for (Object claim : List.of(names, String.join(" ", names))) {
+      assertThat(verifier.verifyToken(signToken(key, createClaims().claim("roles", claim))))
+          .isEqualTo(expected);
+    }
+    assertThat(verifier.verifyToken(signToken(key, createClaims())))
+        .isEqualTo(new Identity("id-1", "worker", Set.of()));
+  }
+
+  @Test
+  void refusesInvalidTokensWithoutAFetch() throws Exception {
+    SignedJWT symmetric =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.HS256).keyID("first").build(),
+            createClaims().build());
+    symmetric.sign(new MACSigner(key.toECPublicKey().getEncoded()));
+
+    assertThat(
+            List.of(
+                "",
+                "a.b.c",
+                new PlainJWT(createClaims().build()).serialize(),
+                symmetric.serialize(),
+                signToken(generateKey("first"), createClaims()),
+                signToken(generateKey("foreign"), createClaims().issuer(issuer + "/other")),
+                signToken(key, createClaims().audience("other")),
+                signToken(key, createClaims().subject(null)),
+                signToken(key, createClaims().expirationTime(null)),
+                signToken(key, createClaims().expirationTime(Date.from(START.minusSeconds(6)))),
+                signToken(key, createClaims().notBeforeTime(Date.from(START.plusSeconds(6))))))
+        .map(this::getStatus)
+        .containsOnly(Status.Code.UNAUTHENTICATED);
+    assertThat(fetchCount).hasValue(1);
+  }
+
+  @Test
+  void cachedTokenExpires() throws Exception {
+    String token = signToken(key, createClaims());
+    assertThat(getStatus(token)).isEqualTo(Status.Code.OK);
+
+    now = START.plusSeconds(306);
+
+    assertThat(getStatus(token)).isEqualTo(Status.Code.UNAUTHENTICATED);
+  }
+
+  @Test
+  void newKeyIsNeverRefusedForGoodAndAWithdrawnOneEndsItsCachedTokens() throws Exception {
+    String oldToken = signToken(key, createClaims());
+    assertThat(getStatus(oldToken)).isEqualTo(Status.Code.OK);
+    ECKey newKey = generateKey("second");
+    publishedKeys = new JWKSet(newKey);
+
+    assertThat(waitForDecision(signToken(newKey, createClaims()))).isEqualTo(Status.Code.OK);
+    assertThat(waitForDecision(oldToken)).isEqualTo(Status.Code.UNAUTHENTICATED);
+  }
+
+  @Test
+  void storedKeysServeARestartDuringAnOutageButNoOtherIssuer() throws Exception {
+    stopProvider();
+
+    startVerifier(issuer);
+    waitUntil(providerKeys::hasLastFetchFailed);
+
+    assertThat(getStatus(signToken(key, createClaims()))).isEqualTo(Status.Code.OK);
+    assertThat(getStatus(signToken(generateKey("second"), createClaims())))
+        .isEqualTo(Status.Code.UNAVAILABLE);
+    providerKeys.close();
+    startVerifier(issuer + "/other");
+    assertThat(getStatus(signToken(key, createClaims().issuer(issuer + "/other"))))
+        .isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
+  private void startVerifier(String expectedIssuer) {
+    providerKeys = new ProviderKeys(expectedIssuer);
+    providerKeys.start(directory);
+    verifier =
+        new JwtVerifier(
+            new OidcSettings(expectedIssuer, "tierflow", JsonPointer.compile("/roles")),
+            providerKeys,
+            () -> now);
+  }
+
+  private Status.Code getStatus(String token) {
+    return verifier.verifyToken(token) instanceof Authentication.Refusal(Status status)
+        ? status.getCode()
+        : Status.Code.OK;
+  }
+
+  private Status.Code waitForDecision(String token) throws InterruptedException {
+    Status.Code status = getStatus(token);
+    for (; status == Status.Code.UNAVAILABLE; status = getStatus(token)) {
+      Thread.sleep(10);
+    }
+    return status;
+  }
+
+  private JWTClaimsSet.Builder createClaims() {
+    return new JWTClaimsSet.Builder()
+        .issuer(issuer)
+        .audience(List.of("account", "tierflow"))
+        .subject("id-1")
+        .claim("azp", "worker")
+        .expirationTime(Date.from(START.plusSeconds(300)));
+  }
+
+  private static ECKey generateKey(String keyId) throws JOSEException {
+    return new ECKeyGenerator(Curve.P_256).keyID(keyId).generate();
+  }
+
+  private static String signToken(ECKey key, JWTClaimsSet.Builder claims) throws JOSEException {
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
+            claims.build());
+    token.sign(new ECDSASigner(key));
+    return token.serialize();
+  }
+
+  private static void sendText(HttpExchange exchange, String text) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(text.getBytes(UTF_8));
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+}
