@@ -121,6 +121,11 @@ and a log of changes per mailbox in place of rewriting it.
 One profile each on one node, at 6,000 messages/s with history on, on a busy machine: `rules` 310 us per message, `dispatch` 330, `nested` 342, `order` 349 and `relay` 363.
 Only `rules` has a large item: about 90 us in FEEL's interpreter, for expressions on dates.
 
+## With history
+
+Three nodes on 4 busy cores at 4,500 messages/s, where batches are small, allocated 65 and 60 KB per message in two profiles of 5 s. The index writer had 18 and 13 KB of that,
+and a quarter of the CPU time, mostly in SQLite. Between the two, it began to reuse its digest and to count ASCII text without a copy, which explains 2 KB.
+
 ## Found on the way
 
 - The gateway kept its workers' 64 name bits as `Long` keys of a hash map, where they collide: 2.2 us per message with 2,000 workers.

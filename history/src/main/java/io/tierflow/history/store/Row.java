@@ -124,9 +124,17 @@ public final class Row {
   }
 
   private static long estimateBytes(@Nullable Object value) {
-    return value instanceof String text
-        ? text.getBytes(UTF_8).length
-        : value == null ? 0 : NUMBER_BYTES;
+    return value instanceof String text ? countUtf8Bytes(text) : value == null ? 0 : NUMBER_BYTES;
+  }
+
+  /** Copies {@code text} only if it is not ASCII. */
+  private static int countUtf8Bytes(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) >= 0x80) {
+        return text.getBytes(UTF_8).length;
+      }
+    }
+    return text.length();
   }
 
   List<@Nullable Object> getValues() {

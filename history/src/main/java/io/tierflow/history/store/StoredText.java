@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredText {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(StoredText::createDigest);
 
   private StoredText() {}
 
@@ -67,9 +69,12 @@ public final class StoredText {
 
   /** Returns 63 bits of the SHA-256 of {@code text}. The result is part of the stored format. */
   public static long hashText(String text) {
+    return ByteBuffer.wrap(SHA_256.get().digest(text.getBytes(UTF_8))).getLong() >>> 1;
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-      return ByteBuffer.wrap(digest).getLong() >>> 1;
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
