@@ -88,7 +88,8 @@ No default should spend that latency to idle 3 more of 32 cores, so it is the se
 2,000 idle workers, half of them with long polls, add 0.9 cores to the 48 nodes. The idle profile is flat: socket writes 10%, the partitions' tick 10%, sleeps 8%, reads 6%, Raft's tick 6%.
 
 The simulator keeps random phases. With aligned ones it ran once. Five cases of `StopCheckTest` then asked before a new cluster's second heartbeat. One seed of `SnapshotTest` needed a second transfer on a lossy network, and one exceeded a
-byte bound by 2%. One `FailoverTest` restarted a group whose demotion was still uncommitted after 15 s, and passed on later code. The last three were not analysed further.
+byte bound by 2%. One `FailoverTest` restarted a group whose demotion was still uncommitted after 15 s, and passed on later code. The last three were not analysed.
+On the final code, that `FailoverTest` passed 20 of 20 seeds with either kind of phase. The lossy transfer was repeated in 1 of 99 seeds with aligned phases, and in none of 99 without.
 
 ## The hops of a commit
 
@@ -125,6 +126,8 @@ Not built:
 - At 30,000/s the period stays at its limit of 4 ms, and the threads still wait a third of the time. A limit of 8 ms and a target of 15% were in a third run. Its host withheld about 11 cores, and it reached its time limit without a report.
 - The generator paused for collections 1.2 to 2% of the time on cores of its own, by up to 28 ms, and up to 4% and 114 ms among the nodes. That is part of every p99 above.
 - 48 logs on one virtual disk have an fsync p99 of 10 to 15 ms, even at 3,000/s.
+- The default history came after these runs. With it, on 9 nodes at 4,800/s, the index's thread used 0.7 to 0.8 cores for 3 minutes, as much as two nodes' loops (one run, on a busy machine).
+- `bin/full-size` has run on 6 nodes at 1,500/s, from 4 to 16 partitions, without a violation or a refusal. Its longest stall was 1,083 ms, during the growth.
 - `JobBroker.prepareDemands` visits all 64 partitions for each change of a worker's capacity: 3.6 to 4.6% of the loops.
 
 ## Tried without a gain
