@@ -126,7 +126,7 @@ Not built:
 - At 30,000/s the period stays at its limit of 4 ms, and the threads still wait a third of the time. A limit of 8 ms and a target of 15% were in a third run. Its host withheld about 11 cores, and it reached its time limit without a report.
 - The generator paused for collections 1.2 to 2% of the time on cores of its own, by up to 28 ms, and up to 4% and 114 ms among the nodes. That is part of every p99 above.
 - 48 logs on one virtual disk have an fsync p99 of 10 to 15 ms, even at 3,000/s.
-- The default history came after these runs. With it, on 9 nodes at 4,800/s, the index's thread used 0.7 to 0.8 cores for 3 minutes, as much as two nodes' loops (one run, on a busy machine).
+- The history came after these runs. At the level `elements`, which a bare `local start` selects, the index's thread used 0.7 to 0.8 cores on 9 nodes at 4,800/s (one run, on a busy machine). `bin/measure` uses `instances`.
 - `bin/full-size` has run on 6 nodes at 1,500/s, from 4 to 16 partitions, without a violation or a refusal. Its longest stall was 1,083 ms, during the growth.
 - `JobBroker.prepareDemands` visits all 64 partitions for each change of a worker's capacity: 3.6 to 4.6% of the loops.
 
