@@ -102,6 +102,27 @@ class HistoryRulesTest {
   }
 
   @Test
+  void snapshotsWaitForTheirConsumerUntilItHasExpired() throws RefusalException {
+    configure(HistorySettings.newBuilder().setEventMaxBytes(100_000));
+    execute(
+        HistoryOperation.newBuilder()
+            .setOpenGap(HistoryOperation.OpenGap.newBuilder().setConsumer("sink")));
+    runCheckpoints(40, 1_000);
+    assertThat(getHistory().getPausesSnapshots()).isFalse();
+    runCheckpoints(20, 1_000);
+    assertThat(getHistory().getPausesSnapshots()).isTrue();
+
+    acknowledgeCheckpoint("sink", 60);
+    runCheckpoints(1, 1_000);
+    assertThat(getHistory().getPausesSnapshots()).isFalse();
+
+    runCheckpoints(60, 1_000);
+    assertThat(getHistory().getPausesSnapshots()).isTrue();
+    runCheckpoints(60, 1_000);
+    assertThat(getHistory().getPausesSnapshots()).isFalse();
+  }
+
+  @Test
   void turningTheHistoryOnNeedsAGapOnlyIfInstancesCanExist() throws RefusalException {
     assertThat(getHistory().getRestartCheckpoint()).isZero();
     configure(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED));

@@ -85,6 +85,7 @@ final class ShipmentBenchmark {
     long startMillis = cluster.nowMillis;
     for (int round = 0; round < 8; round++) {
       cluster.statistics.resetCounters();
+      cluster.eventPages.clear();
       for (long end = messageCount + MESSAGES_PER_ROUND; messageCount < end; ) {
         runStep();
         long lagMillis = startMillis + (long) (messageCount * millisPerMessage) - cluster.nowMillis;
@@ -93,6 +94,11 @@ final class ShipmentBenchmark {
         }
       }
       System.out.println(cluster.statistics.formatTotals(MESSAGES_PER_ROUND));
+      System.out.printf(
+          "Also %.2f event pages with %.0f bytes of values%n",
+          (double) cluster.eventPages.size() / MESSAGES_PER_ROUND,
+          cluster.eventPages.stream().mapToDouble(page -> page.getValue().size()).sum()
+              / MESSAGES_PER_ROUND);
     }
     System.out.print(cluster.statistics.formatKinds(MESSAGES_PER_ROUND));
     long storedBytes =

@@ -94,13 +94,33 @@ public final class EventRetention {
     if (segments.size() > MAX_SEGMENT_COUNT) {
       mergeSmallestSegments(segments);
     }
-    state
-        .editHeader()
-        .setHistory(
-            history.toBuilder()
-                .setDeletedCheckpoint(deletedCheckpoint)
-                .clearSegments()
-                .addAllSegments(segments));
+    History.Builder updated =
+        history.toBuilder()
+            .setDeletedCheckpoint(deletedCheckpoint)
+            .clearSegments()
+            .addAllSegments(segments);
+    state.editHeader().setHistory(updated.setPausesSnapshots(mustPauseSnapshots(updated)));
+  }
+
+  /**
+   * The partitions write snapshots faster than a database reads them. Those of a large cluster would
+   * otherwise exceed the size limit, and cause the next gap for ever.
+   */
+  private static boolean mustPauseSnapshots(History.Builder history) {
+    for (EventConsumerRecord consumer : history.getConsumersList()) {
+      long checkpoint = consumer.getRetainedCheckpoint();
+      if (consumer.getName().equals(history.getSnapshotConsumer())
+          && checkpoint >= history.getDeletedCheckpoint()) {
+        long unreadBytes =
+            history.getSegmentsList().stream()
+                .filter(segment ->
+                    segment.getEndCheckpoint() == 0 || segment.getEndCheckpoint() > checkpoint)
+                .mapToLong(EventSegment::getSizeBytes)
+                .sum();
+        return unreadBytes > history.getSettings().getEventMaxBytes() / 2;
+      }
+    }
+    return false;
   }
 
   private void updateOpenSegment(

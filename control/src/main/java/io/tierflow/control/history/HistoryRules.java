@@ -138,7 +138,9 @@ public final class HistoryRules {
             : state.getHeader().getHistory().getDeletedCheckpoint();
     editConsumer(state, gap.getConsumer()).setRetainedCheckpoint(checkpoint);
     History.Builder history = state.editHeader().getHistoryBuilder();
-    history.setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint));
+    history
+        .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint))
+        .setSnapshotConsumer(gap.getConsumer());
     return checkpoint;
   }
 

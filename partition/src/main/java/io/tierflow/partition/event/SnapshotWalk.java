@@ -75,7 +75,9 @@ final class SnapshotWalk {
     EventLogHeader header = state.counters.eventLog;
     long requested = state.environment.metadata.getHistory().getSnapshotCheckpoint();
     if (header.getWalkCheckpoint() > header.getSnapshotCheckpoint()) {
-      startBatch(header.getWalkSlot());
+      if (!state.environment.metadata.getHistory().getPausesSnapshots()) {
+        startBatch(header.getWalkSlot());
+      }
     } else if (requested > header.getWalkCheckpoint()
         && requested < state.counters.causalContext.getCheckpoint()) {
       writeHeader(header.toBuilder().setWalkCheckpoint(requested).clearWalkSlot());
