@@ -2,6 +2,8 @@ package io.tierflow.gateway.rest;
 
 import static com.google.common.base.Strings.emptyToNull;
 
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneOffset;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -33,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the bodies of REST responses. Keys are strings, because they exceed 2^53. */
 final class RestViews {
+  /** Always has milliseconds, like the index's answers. */
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
+
   private static final String INSTANCE_KEY = "processInstanceKey";
   private static final String ELEMENT_INSTANCE_KEY = "elementInstanceKey";
   private static final String ELEMENT_ID = "elementId";
@@ -255,6 +261,6 @@ final class RestViews {
   }
 
   static String formatTime(long epochMillis) {
-    return Instant.ofEpochMilli(epochMillis).toString();
+    return TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
   }
 }
