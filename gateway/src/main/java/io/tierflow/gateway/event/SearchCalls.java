@@ -2,6 +2,7 @@ package io.tierflow.gateway.event;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.protocol.Restores;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
@@ -96,7 +97,10 @@ public final class SearchCalls {
     HistorySettings settings = metadata.get().getHistory().getSettings();
     int nodeId = settings.getIndexNodeId();
     var external = externalIndex;
-    if (external != null) {
+    if (Restores.isInProgress(metadata.get().getRestore())) {
+      callback.accept(
+          createFailure(Status.UNAVAILABLE, "A restore is in progress. Retry after it finishes"));
+    } else if (external != null) {
       long queryId = registerCall(context.nodeId(), timeoutMillis, callback);
       external.accept(
           query,

@@ -63,6 +63,8 @@ class IndexRecoveryTest {
     }
     try (TestCluster restored = new TestCluster(directory.resolve("target"), 1, SETTINGS)) {
       runCommand(restored, "restore", "--from=" + location, "--wait");
+      assertThat(tryCommand(restored, "instance", "list").errorOutput())
+          .contains("A restore is in progress");
       runCommand(restored, "restore", "finish");
       waitForIndex(restored);
     }
