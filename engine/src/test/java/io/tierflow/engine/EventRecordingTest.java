@@ -63,8 +63,9 @@ class EventRecordingTest extends EngineFixture {
     assertThat(describeEvents()).containsExactly("STARTED", "{receive=1}");
 
     client.publishMessage("scan", "k", 0, "{'value':-1}");
-    assertThat(describeEvents()).containsExactly("STARTED", "{receive=1}", "COMPLETED");
-    assertThat(replay.events.getLast().getInstance().getCorrelationKey()).isEqualTo("k");
+    assertThat(describeEvents())
+        .containsExactly("STARTED", "{receive=1}", "COMPLETED", "{receive=-1}");
+    assertThat(replay.events.get(2).getInstance().getCorrelationKey()).isEqualTo("k");
   }
 
   @Test
@@ -96,7 +97,8 @@ class EventRecordingTest extends EngineFixture {
             "TERMINATED",
             "work TERMINATED",
             "job CANCELED",
-            "incident RESOLVED broken");
+            "incident RESOLVED broken",
+            "{work=-1}");
   }
 
   @Test
@@ -156,8 +158,8 @@ class EventRecordingTest extends EngineFixture {
     cluster.waitUntil(() -> pendingCount.get() == 0);
     client.publishMessage("scan", "k", 0, "{}");
 
-    assertThat(describeEvents()).containsExactly("STARTED", "{wait=1}", "COMPLETED");
-    assertThat(replay.events).map(Event::getIsSnapshot).containsExactly(true, true, false);
+    assertThat(describeEvents()).containsExactly("STARTED", "{wait=1}", "COMPLETED", "{wait=-1}");
+    assertThat(replay.events).map(Event::getIsSnapshot).containsExactly(true, true, false, false);
   }
 
   /** Jobs end before, at and after the walk's position, and new elements follow them. */
@@ -233,6 +235,7 @@ class EventRecordingTest extends EngineFixture {
       client.cancelInstance(key);
       waitUntilIdle();
       assertThat(replay.readStates()).as("seed %d", seed).isEmpty();
+      assertThat(replay.tokenSumsByInstance.values()).as("seed %d", seed).allMatch(Map::isEmpty);
     }
     assertThat(comparisonCount).isGreaterThan(SEED_COUNT);
   }

@@ -34,6 +34,10 @@ final class EventReplay {
 
   final List<Event> events = new ArrayList<>();
   final Set<Long> userTaskKeys = new TreeSet<>();
+
+  /** The sums of the deltas, which an instance's end does not reset. None is 0. */
+  final Map<Long, Map<String, Integer>> tokenSumsByInstance = new TreeMap<>();
+
   private final MemoryCluster cluster;
   private final Map<Long, State> statesByInstance = new TreeMap<>();
   private final Map<Integer, String> lastIdBySlot = new HashMap<>();
@@ -61,7 +65,10 @@ final class EventReplay {
     events.add(event);
     String lastId = lastIdBySlot.put(Keys.getSlot(event.getInstanceKey()), event.getId());
     assertThat(event.getId()).isGreaterThan(lastId == null ? "" : lastId);
+    Map<String, Integer> tokenSums =
+        tokenSumsByInstance.computeIfAbsent(event.getInstanceKey(), _ -> new TreeMap<>());
     if (event.hasInstance() && event.getInstance().getAction() == Instance.Action.STARTED) {
+      tokenSums.clear();
       statesByInstance.computeIfAbsent(event.getInstanceKey(), _ -> new State()).tokens().clear();
     } else if (event.hasInstance()) {
       statesByInstance.remove(event.getInstanceKey());
@@ -74,6 +81,8 @@ final class EventReplay {
         .forEach((id, delta) -> {
           Integer count = state.tokens().merge(id, delta, Integer::sum);
           state.tokens().remove(id, 0);
+          tokenSums.merge(id, delta, Integer::sum);
+          tokenSums.remove(id, 0);
           assertThat(!isKnown || count >= 0).as("tokens after %s", event).isTrue();
         });
     switch (event.getChangeCase()) {

@@ -103,8 +103,8 @@ public final class EventRetention {
   }
 
   /**
-   * The partitions write snapshots faster than a database reads them. Those of a large cluster would
-   * otherwise exceed the size limit, and cause the next gap for ever.
+   * The partitions write snapshots faster than a database reads them. Those of a large cluster
+   * would otherwise exceed the size limit, and cause the next gap for ever.
    */
   private static boolean mustPauseSnapshots(History.Builder history) {
     for (EventConsumerRecord consumer : history.getConsumersList()) {

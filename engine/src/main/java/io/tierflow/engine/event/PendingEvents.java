@@ -6,7 +6,6 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
-import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Event;
@@ -126,11 +125,9 @@ final class PendingEvents {
         tokens.putDeltas(
             elementId, tokens.getDeltasOrDefault(elementId, 0) + deltas.get(index).count);
       }
-      if (!process.isRemoved() && process.getState() != ElementState.ENDED) {
-        events.add(
-            new PendingEvent(
-                process, Event.newBuilder().setIsSnapshot(isSnapshot).setTokens(tokens)));
-      }
+      events.add(
+          new PendingEvent(
+              process, Event.newBuilder().setIsSnapshot(isSnapshot).setTokens(tokens)));
     }
     deltas.clear();
   }

@@ -2,10 +2,10 @@ package io.tierflow.gateway.event;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tierflow.protocol.Restores;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.HistorySettings;

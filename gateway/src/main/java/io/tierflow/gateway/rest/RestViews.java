@@ -2,8 +2,6 @@ package io.tierflow.gateway.rest;
 
 import static com.google.common.base.Strings.emptyToNull;
 
-import java.time.format.DateTimeFormatter;
-import java.time.ZoneOffset;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -28,6 +26,8 @@ import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
 import io.tierflow.protocol.schema.VariablePage;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -158,7 +158,7 @@ class ExportTest {
     }
     if (index % 3 > 1) {
       publishMessage(client, "delivered", id);
-      changes.add("COMPLETED");
+      changes.addAll(List.of("COMPLETED", "{road=-1}"));
     }
     expectedChanges.put(id, changes);
   }
