@@ -43,6 +43,9 @@ are one too, so the default keeps the promise. `max-slowdown` gives the other be
 
 The second sum passed every test, and [failed on a real node](bugs/uneven-overload-undetected.md).
 
+The maximum was first that of the backlog itself, and `SlotStarvationTest` failed with a wait of 52 s. Calls timed out and came again, so the backlog fell slowly from 1,070 to 600 while arrivals were up to 100 times the answers.
+A tolerance below the maximum and a maximum over the last 3 s both failed too; a trace then showed the cause. The maximum is now that of arrivals less answers, which is the backlog as long as nothing is dropped. The table is from before that change.
+
 ## What remains
 
 - By default, a loss of more than half leaves a backlog that is older than 2 s, and is refused late. Serving it instead would refuse every new call for up to 10 s, which [an audit had found](load-shedding.md#the-audits-progress-limit).

@@ -81,7 +81,7 @@ class PostgresIndexTest extends IndexContract {
   @Test
   void keepsThePasswordOfAMalformedUrlOutOfTheMessage() {
     assertThatThrownBy(() -> new PostgresDatabase("postgres://user:secret@host/name"))
-        .hasMessageContaining("jdbc:postgresql://")
+        .hasMessageContaining("postgresql://HOST:PORT")
         .hasMessageNotContaining("secret");
   }
 }

@@ -1,9 +1,10 @@
 package io.tierflow.gateway.routing;
 
 /**
- * One partition is overloaded when its backlog has a queueing delay of 0.2 s, and still reaches a
- * new maximum after a grace period. That of a burst or a stall has then begun to shrink. The period
- * is short for new demand, and long for a slowdown. See journal/queueing-delay.md.
+ * One partition is overloaded when its backlog has a queueing delay of 0.2 s, and the excess of
+ * arrivals over answers still reaches a new maximum after a grace period. That of a burst or a
+ * stall has then begun to shrink. The period is short for new demand, and long for a slowdown. See
+ * journal/queueing-delay.md.
  */
 final class OverloadDetector {
   private static final double NANOS_PER_SECOND = 1e9;
@@ -43,7 +44,11 @@ final class OverloadDetector {
   // Since the last window without a backlog.
   private int backlogWindowCount;
   private double backlogSeconds;
-  private int maxBacklogCount;
+
+  /** Arrivals less answers. Unlike the backlog, it does not fall when calls time out. */
+  private long excessCount;
+
+  private long maxExcessCount;
 
   /** The answers per second, smoothed over about two windows. With a backlog, the capacity. */
   private double rate;
@@ -111,19 +116,21 @@ final class OverloadDetector {
     if (backlogCount == 0) {
       backlogWindowCount = 0;
       backlogSeconds = 0;
-      maxBacklogCount = 0;
+      excessCount = 0;
+      maxExcessCount = 0;
       return;
     }
 
     backlogWindowCount++;
+    excessCount += arrivalCount - answerCount;
     backlogSeconds += Math.min(seconds, MAX_COUNTED_WINDOW_SECONDS);
     boolean isGraceOver =
         newDemandWindowCount >= MIN_WINDOW_COUNT
             || (backlogWindowCount >= MIN_WINDOW_COUNT && backlogSeconds >= maxSlowdownSeconds);
-    if (isGraceOver && backlogCount > Math.max(maxBacklogCount, rate * MAX_DELAY_SECONDS)) {
+    if (isGraceOver && backlogCount > rate * MAX_DELAY_SECONDS && excessCount > maxExcessCount) {
       extendOverload(nowNanos);
     }
 
-    maxBacklogCount = Math.max(maxBacklogCount, backlogCount);
+    maxExcessCount = Math.max(maxExcessCount, excessCount);
   }
 }
