@@ -46,3 +46,9 @@ The login is the authorization code flow with PKCE, in about 80 lines. The conso
 ## Not built
 
 Reloading certificates and static tokens without a rolling restart; ending streams at their token's expiry; `tierflow status` for readers; renewing a token in the commands; tenants.
+
+## Tests
+
+`KeycloakTest` runs the stock Java and Node.js clients and the console against a real Keycloak, through a key's rotation, an outage and a node's restart during it. It passed on its first run.
+`JwtVerifierTest` fails without the cache's checks of expiry and key set, and without the stored keys' issuer. `AccessControlTest` fails if an unlisted gateway method counts as a read.
+Not tested: a provider with TLS, any other provider, and several nodes.

@@ -68,3 +68,5 @@ A container reads its memory limit from a file that is mounted over the cgroup's
 - The first run of `lifecycle` failed in its own check, which took the admission's log line for that of the start.
 - The second passed, on two busy cores, with 1,262 instances. The client's longest wait was 0.9 s in the kill, the move, the restore, the rolling restart, the rollback and the growth. Only the kill failed a call there.
   It was 15.5 s, its own timeout, where the scenario keeps a paused pod in the Service, and 29 s in the reinstallation.
+- A third run, after the addition of the reader's token, passed with 1,153 instances and waits of at most 1.4 s in those steps.
+- Without `can-stop` in the job, `lifecycle` fails: the job evicts node 2 beside the paused node 0, which the budget still counts as ready.
