@@ -50,6 +50,8 @@ class NodeIdentityTest {
         () -> TestCluster.runCommand("status", address).output().contains("confirm --disks"));
 
     assertThat(TestCluster.runCommand("cluster", "confirm", "--disks", address).errorOutput())
+        .contains("--moved-disks");
+    assertThat(TestCluster.runCommand("cluster", "confirm", "--moved-disks", address).errorOutput())
         .isEmpty();
 
     waitUntil(
