@@ -114,6 +114,10 @@ public final class MachineDisk {
     tokenLocationId = snapshot.tokenLocationId;
   }
 
+  public boolean hasMoved() {
+    return moveCount > 0;
+  }
+
   /** Whether a restore or injected damage may have removed synced data. */
   public boolean mayHaveLostWrites() {
     return isRestored || damageInjected;

@@ -8,6 +8,7 @@ import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.Configurations;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -152,11 +153,12 @@ final class OutageOperator {
     LOG.info("An operator confirms the disk of node {}", node.getNodeId());
     Consumer<ControlResponse> onResponse =
         response -> {
-          if (cluster.getMachine(node.getNodeId()).getDisk().mayHaveLostWrites()
+          MachineDisk disk = cluster.getMachine(node.getNodeId()).getDisk();
+          if (disk.mayHaveLostWrites()
               && response.getErrorMessage().contains("is older than the node's last run")) {
             LOG.info("An operator accepts data loss on node {}", node.getNodeId());
             node.confirmDisk(true);
-          } else if (response.getErrorMessage().contains("--moved-disks")) {
+          } else if (disk.hasMoved() && response.getErrorMessage().contains("--moved-disks")) {
             LOG.info("An operator confirms the moved disk of node {}", node.getNodeId());
             node.confirmDisk(ConfirmDiskRequest.newBuilder().setPermitsMovedDisk(true).build());
           }
