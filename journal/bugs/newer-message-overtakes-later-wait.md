@@ -32,3 +32,6 @@ Reading the old code for this showed two more faults, which the rule removes and
 And all members took the first one's start time, although messages in one transaction can advance the instance's clock between them.
 
 **Tests.** `MessageOrderTest.newerMessageDoesNotOvertakeOnAnyOfManyKeys` and `newerMessageDoesNotOvertakeAWaitThatAnotherKeyHasBegun` failed before; the second one with 300 items also after the first fix.
+
+**A regression of the fix,** found by an independent review. The migration counted only the subscriptions in an instance's own record, so a later sibling of a spilled one opened alone. Release 0.3.0 had created that key's entry at its first delivery.
+Of 500 states that 0.3.0 left in the middle of a registration, 57 then had an overtaken message, against none when 0.3.0 continued them. Such a subscription is now counted at its first buffered delivery, and none has.

@@ -119,6 +119,7 @@ public final class SubscriptionCommands {
    * sibling.
    */
   private void applyBuffered(Instance instance, Subscription subscription) {
+    instance.getDrainingKeys().countVersion3Subscription(subscription);
     long selectionKey = command.getDelivery().getSelectionKey();
     Deque<DeliveredMessage> messages = new ArrayDeque<>(listUnapplied(subscription));
     while (!messages.isEmpty() && !isOutdated(instance, subscription)) {

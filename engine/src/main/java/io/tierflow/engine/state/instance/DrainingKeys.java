@@ -79,15 +79,18 @@ public final class DrainingKeys {
     entriesByKey.values().stream()
         .filter(entry -> entry.getUndrainedCount() == 0)
         .forEach(entry -> entry.setUndrainedCount(1));
-    for (Subscription subscription : inlineSubscriptions) {
-      if (!subscription.isDrained()
-          && !subscription.isCounted
-          && subscription.isForMessages()
-          && !state.ownsCorrelationKey(subscription.getCorrelationKey())) {
-        addSubscription(subscription);
-        getEntry(subscription.getCorrelationKey())
-            .addUncoveredSubscriptionKeys(subscription.getKey());
-      }
+    inlineSubscriptions.forEach(this::countVersion3Subscription);
+  }
+
+  /** Version 3 left it uncounted. A spilled one is counted when a delivery loads it. */
+  public void countVersion3Subscription(Subscription subscription) {
+    if (!subscription.isDrained()
+        && !subscription.isCounted
+        && subscription.isForMessages()
+        && !state.ownsCorrelationKey(subscription.getCorrelationKey())) {
+      addSubscription(subscription);
+      getEntry(subscription.getCorrelationKey())
+          .addUncoveredSubscriptionKeys(subscription.getKey());
     }
   }
 
