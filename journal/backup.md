@@ -49,6 +49,9 @@ The design made the archive the source of a handoff. That needs a sender, acknow
 serving, and appends the records to its own log with its position. The pause is in the header, with the restore's id, because a new leader with stale metadata would otherwise serve
 half a restore, or load a finished one again.
 
+A partition first made one call at a time. Seeds with objects of 3 KB and a store latency of up to 700 ms wrote their logs faster than they could store them, and their restores
+ran into the test's timeout. S3 has the same limit at a larger scale, so a partition now overlaps up to 8 uploads of its log, checks or downloads.
+
 Every object is read twice. Without the first pass, a damaged file would leave a cluster that holds part of a backup and can only be erased. It took 2 of 15 s.
 
 The time since the backup is a [downtime that nothing has measured](verified-downtime.md), and `restore finish` is the operator's confirmation. The uptime offsets

@@ -17,6 +17,9 @@ import java.util.function.Supplier;
  * stops the node, and no callback runs after {@link #close}.
  */
 public final class ArchiveClient {
+  /** The calls that one partition overlaps, so that the store's latency does not set its rate. */
+  public static final int MAX_CONCURRENT_CALL_COUNT = 8;
+
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long SLOW_CALL_SECONDS = 20;
 

@@ -1,6 +1,7 @@
 package io.tierflow.partition.backup;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.engine.codec.Records;
@@ -15,8 +16,6 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,6 +30,9 @@ final class LogUpload {
   /** For all partitions of an event loop. */
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
+  private static final ThreadLocal<BatchCompressor> COMPRESSORS =
+      ThreadLocal.withInitial(BatchCompressor::new);
+
   /** The log before one entry. A null record has not changed since the start. */
   private record Position(
       int objectCount, @Nullable PartitionHeader header, @Nullable ByteString directory) {}
@@ -38,8 +40,7 @@ final class LogUpload {
   private final PartitionState state;
   private final ObjectWriter writer;
   private final Consumer<MutationBatch> commitListener = this::collectMutations;
-  private final BatchCompressor compressor = new BatchCompressor();
-  private final List<StoredObject> storedObjects = new ArrayList<>();
+  private final NavigableMap<Integer, StoredObject> objectByIndex = new TreeMap<>();
 
   private final ArrayDeque<MutationBatch> sealedBatches = new ArrayDeque<>();
 
@@ -51,7 +52,8 @@ final class LogUpload {
   private @Nullable PartitionHeader header;
   private @Nullable ByteString directory;
   private long cutCheckpoint;
-  private boolean isStoring;
+  private int startedCount;
+  private long backlogBytes;
   private boolean hasOverflowed;
 
   LogUpload(PartitionState state, ObjectWriter writer) {
@@ -73,7 +75,7 @@ final class LogUpload {
    */
   void setCut(long checkpoint) {
     cutCheckpoint = checkpoint;
-    storeNextBatch();
+    storeBatches();
   }
 
   /**
@@ -82,12 +84,13 @@ final class LogUpload {
    */
   @Nullable PartitionBackup findCut(long checkpoint) {
     Map.Entry<Long, Position> next = startByCheckpoint.higherEntry(checkpoint);
-    if (next == null || isStoring || next.getValue().objectCount() > storedObjects.size()) {
+    if (next == null
+        || objectByIndex.size() < Math.max(startedCount, next.getValue().objectCount())) {
       return null;
     }
     Position end = next.getValue();
     PartitionBackup.Builder cut =
-        PartitionBackup.newBuilder().addAllLog(storedObjects.subList(0, end.objectCount()));
+        PartitionBackup.newBuilder().addAllLog(objectByIndex.headMap(end.objectCount()).values());
     if (end.header() != null) {
       cut.setHeader(end.header());
     }
@@ -99,9 +102,7 @@ final class LogUpload {
 
   void close() {
     state.pipeline.removeCommitListener(commitListener);
-    while (!sealedBatches.isEmpty()) {
-      removeSealedBatch();
-    }
+    addBacklogBytes(-backlogBytes);
   }
 
   private void collectMutations(MutationBatch entry) {
@@ -129,7 +130,7 @@ final class LogUpload {
       sealBatch();
       startByCheckpoint.put(
           next.getCheckpoint(),
-          new Position(storedObjects.size() + sealedBatches.size(), header, directory));
+          new Position(startedCount + sealedBatches.size(), header, directory));
     }
     header = next;
   }
@@ -141,35 +142,34 @@ final class LogUpload {
     MutationBatch batch = openBatch.build();
     openBatch = MutationBatch.newBuilder();
     openBytes = 0;
-    hasOverflowed |=
-        !sealedBatches.isEmpty() && state.environment.backupBacklogBytes > MAX_BACKLOG_BYTES;
-    state.environment.backupBacklogBytes += batch.getSerializedSize();
+    hasOverflowed |= backlogBytes > 0 && state.environment.backupBacklogBytes > MAX_BACKLOG_BYTES;
+    addBacklogBytes(batch.getSerializedSize());
     sealedBatches.add(batch);
-    storeNextBatch();
+    storeBatches();
   }
 
-  private void storeNextBatch() {
+  private void storeBatches() {
     Map.Entry<Long, Position> cutEnd =
         cutCheckpoint == 0 ? null : startByCheckpoint.higherEntry(cutCheckpoint);
-    if (isStoring
-        || sealedBatches.isEmpty()
-        || (cutEnd != null && cutEnd.getValue().objectCount() <= storedObjects.size())) {
-      return;
+    int maxObjectCount = cutEnd == null ? Integer.MAX_VALUE : cutEnd.getValue().objectCount();
+    while (!sealedBatches.isEmpty()
+        && startedCount < maxObjectCount
+        && startedCount - objectByIndex.size() < ArchiveClient.MAX_CONCURRENT_CALL_COUNT) {
+      MutationBatch batch = sealedBatches.removeFirst();
+      int index = startedCount++;
+      writer.writeObject(
+          "log",
+          () -> COMPRESSORS.get().compressBatch(batch),
+          object -> {
+            objectByIndex.put(index, object);
+            addBacklogBytes(-batch.getSerializedSize());
+            storeBatches();
+          });
     }
-    isStoring = true;
-    MutationBatch batch = sealedBatches.getFirst();
-    writer.writeObject(
-        "log",
-        () -> compressor.compressBatch(batch),
-        object -> {
-          storedObjects.add(object);
-          removeSealedBatch();
-          isStoring = false;
-          storeNextBatch();
-        });
   }
 
-  private void removeSealedBatch() {
-    state.environment.backupBacklogBytes -= sealedBatches.removeFirst().getSerializedSize();
+  private void addBacklogBytes(long byteCount) {
+    backlogBytes += byteCount;
+    state.environment.backupBacklogBytes += byteCount;
   }
 }

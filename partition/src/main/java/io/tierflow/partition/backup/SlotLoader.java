@@ -39,6 +39,11 @@ final class SlotLoader {
 
   private record UnappliedEntry(long index, ByteBudget.Reservation reservation) {}
 
+  private static final class Download {
+    ByteBudget.@Nullable Reservation reservation;
+    MutationBatch.@Nullable Builder batch;
+  }
+
   private final PartitionState state;
   private final long restoreId;
   private final String backupId;
@@ -47,14 +52,17 @@ final class SlotLoader {
   private final ArchiveClient archive;
   private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
 
+  /** For the steps from the record's next one on. */
+  private final ArrayDeque<Download> downloads = new ArrayDeque<>();
+
   /** As of the last proposal. Null until it is read from the store. */
   private @Nullable RestoreRecord record;
 
   private @Nullable RestorePlan plan;
   private boolean isLoading;
   private int verifiedStepCount;
-  private boolean isCalling;
-  private ByteBudget.@Nullable Reservation pendingReservation;
+  private int requestedCheckCount;
+  private boolean isReadingPlan;
   private boolean hasOwnRecords;
   private String checkFailure = "";
 
@@ -92,20 +100,24 @@ final class SlotLoader {
       onProgress.run();
     }
     isLoading = restore.getPhase() != Restore.Phase.CHECKING;
-    if (record == null || record.getIsLoaded() || isCalling || !findCheckFailure().isEmpty()) {
+    if (record == null || record.getIsLoaded() || isReadingPlan || !findCheckFailure().isEmpty()) {
       return;
     }
     if (plan == null) {
+      isReadingPlan = true;
       callArchive(
           repository -> RestorePlan.create(repository.getBackup(backupId).readManifest(), slots),
-          created -> plan = created);
+          created -> {
+            plan = created;
+            isReadingPlan = false;
+            onProgress.run();
+          });
     } else if (!isLoading) {
-      verifyNextStep(plan);
+      verifySteps(plan);
     } else if (state.counters.deploymentSequence >= restore.getDeploymentCount()
-        && state.session.isAcceptingProposals()
-        && !state.environment.hasNearlyFullDisk(state.getPartitionId())) {
+        && state.session.isAcceptingProposals()) {
       // An installation could remove a definition that the plan holds for the sake of an instance.
-      loadNextStep(plan, record.getNextStep());
+      loadSteps(plan, record.getNextStep());
     }
   }
 
@@ -141,9 +153,7 @@ final class SlotLoader {
 
   void close() {
     archive.close();
-    if (pendingReservation != null) {
-      pendingReservation.close();
-    }
+    downloads.reversed().forEach(download -> requireNonNull(download.reservation).close());
     unappliedEntries.forEach(entry -> entry.reservation().close());
   }
 
@@ -155,23 +165,23 @@ final class SlotLoader {
     return hasOwnRecords ? Restores.NOT_EMPTY_REASON : checkFailure;
   }
 
-  private void verifyNextStep(RestorePlan current) {
-    if (verifiedStepCount < current.steps().size()) {
-      StoredObject object = current.steps().get(verifiedStepCount).object();
+  private void verifySteps(RestorePlan current) {
+    while (requestedCheckCount < current.steps().size()
+        && requestedCheckCount - verifiedStepCount < ArchiveClient.MAX_CONCURRENT_CALL_COUNT) {
+      StoredObject object = current.steps().get(requestedCheckCount++).object();
       callArchive(
           ArchiveClient.toCall(repository -> repository.getBackup(backupId).verifyObject(object)),
-          _ -> verifiedStepCount++);
+          _ -> {
+            if (++verifiedStepCount == current.steps().size()) {
+              onProgress.run();
+            }
+          });
     }
   }
 
   /** A failure ends the check, and is retried during the load. */
   private <T> void callArchive(ArchiveClient.Call<T> call, Consumer<T> onSuccess) {
-    isCalling = true;
-    Consumer<T> continuation =
-        result -> {
-          onSuccess.accept(result);
-          endCall();
-        };
+    Consumer<T> continuation = onSuccess.andThen(_ -> continueLoad());
     if (isLoading) {
       archive.callUntilSuccess(call, continuation);
       return;
@@ -181,42 +191,59 @@ final class SlotLoader {
         continuation,
         failure -> {
           checkFailure = failure;
-          endCall();
+          isReadingPlan = false;
+          onProgress.run();
         });
   }
 
-  private void endCall() {
-    isCalling = false;
+  private void continueLoad() {
     Restore restore = state.environment.metadata.getRestore();
     if (restore.getId() == restoreId && Restores.isPausing(restore)) {
       advanceLoad(restore);
     }
-    if (!isCalling) {
-      onProgress.run();
+  }
+
+  /** Reads ahead, and proposes in the order of the plan. The last entry has only the record. */
+  private void loadSteps(RestorePlan current, int firstIndex) {
+    int stepCount = current.steps().size();
+    int nextIndex = firstIndex;
+    while (!downloads.isEmpty() && downloads.getFirst().batch != null) {
+      Download download = downloads.removeFirst();
+      proposeEntry(
+          requireNonNull(download.batch),
+          RestoreRecord.newBuilder().setNextStep(++nextIndex).build(),
+          requireNonNull(download.reservation));
+    }
+    if (nextIndex == stepCount) {
+      proposeEntry(
+          MutationBatch.newBuilder(),
+          RestoreRecord.newBuilder()
+              .setNextStep(stepCount)
+              .setIsLoaded(true)
+              .addAllOrigins(current.origins())
+              .build(),
+          state.environment.archiveBudget.reserveBytes(0, () -> {}));
+    }
+    while (nextIndex + downloads.size() < stepCount
+        && downloads.size() < ArchiveClient.MAX_CONCURRENT_CALL_COUNT
+        && !state.environment.hasNearlyFullDisk(state.getPartitionId())) {
+      startDownload(current.steps().get(nextIndex + downloads.size()));
     }
   }
 
-  private void loadNextStep(RestorePlan current, int stepIndex) {
-    RestoreRecord.Builder next = RestoreRecord.newBuilder().setNextStep(stepIndex + 1);
-    if (stepIndex == current.steps().size()) {
-      next.setNextStep(stepIndex).setIsLoaded(true).addAllOrigins(current.origins());
-      proposeEntry(
-          MutationBatch.newBuilder(),
-          next.build(),
-          state.environment.archiveBudget.reserveBytes(0, () -> {}));
-      return;
-    }
-    RestorePlan.Step step = current.steps().get(stepIndex);
-    isCalling = true;
-    pendingReservation =
+  /** The budget is granted in order, so the first download never waits for a later one. */
+  private void startDownload(RestorePlan.Step step) {
+    Download download = new Download();
+    downloads.add(download);
+    download.reservation =
         state.environment.archiveBudget.reserveBytes(
             step.object().getContentBytes(),
             () ->
-                callArchive(
+                archive.callUntilSuccess(
                     repository -> step.readMutations(repository.getBackup(backupId)),
                     batch -> {
-                      proposeEntry(batch, next.build(), requireNonNull(pendingReservation));
-                      pendingReservation = null;
+                      download.batch = batch;
+                      continueLoad();
                     }));
   }
 
