@@ -8,7 +8,7 @@ Two recursions are real. A step starts and ends other elements. And a delivery r
 | Option | Largest cycle | Why not |
 | --- | --- | --- |
 | Constructor arguments for every collaborator | Small | The two recursions need setters or suppliers, about 60 of them, and each transaction would allocate all parts. Not built |
-| One holder object per layer, each with a reference to the one below | 13 | Two more objects per transaction, and every call site changes while other work edits them. Not built |
+| One holder object per layer, each with a reference to the one below | 13 | Two more objects per transaction, and every call site changes. Not built |
 | **One interface per layer, which `Execution` implements** | **13** | Chosen. Each interface has one implementation, so the JIT compiler binds its calls |
 
 The layers are `TransactionContext` (cycle of 4), `FlowContext` (13) and `MessageContext` (12). The steps reach the message layer through `EventSubscriptions`, `InputBarrier` and one method. The records depend on `SlotRecords`, which leaves cycles of 9 and 8.
