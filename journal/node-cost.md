@@ -91,6 +91,9 @@ The simulator keeps random phases. With aligned ones it ran once. Five cases of 
 byte bound by 2%. One `FailoverTest` restarted a group whose demotion was still uncommitted after 15 s, and passed on later code. The last three were not analysed.
 On the final code, that `FailoverTest` passed 20 of 20 seeds with either kind of phase. The lossy transfer was repeated in 1 of 99 seeds with aligned phases, and in none of 99 without.
 
+**The alignment is out of the product again** (08a4f70c and 08d4dac2 have it). Keeping it only where no fault test sees it was no fix of those failures. That gives up its gain: 48 idle nodes used 2.1 cores with it, and 3.5 before.
+It can return together with the simulator's alignment, once `can-stop` answers right after a cluster's creation and the two snapshot cases are understood.
+
 ## The hops of a commit
 
 3 nodes of 4 cores at 30,000/s, with fixed placements of the loops `c` (clients), `m` (main) and `p` (partitions). Cores are those of all nodes' loops.

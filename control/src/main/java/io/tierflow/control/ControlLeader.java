@@ -307,7 +307,7 @@ final class ControlLeader {
   }
 
   private void scheduleTick() {
-    channel.context.loop().scheduleTick(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
+    channel.context.loop().schedule(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
   }
 
   private void onTick() {

@@ -271,7 +271,7 @@ public final class ControlPlane {
   }
 
   private void onTick() {
-    channel.context.loop().scheduleTick(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
+    channel.context.loop().schedule(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
     copy.observeWrites(TICK_MILLIS);
     if (channel.getClusterId() == 0) {
       bootstrap.onTick();

@@ -11,14 +11,6 @@ public interface EventLoop {
   /** Runs {@code task} on this loop after {@code delayNanos}. Call from this loop only. */
   Timer schedule(long delayNanos, Runnable task);
 
-  /**
-   * Like {@link #schedule}, for periodic work. A loop may move the task by up to half of {@code
-   * intervalNanos}, so that all such work shares its wake-ups and its writes to each peer.
-   */
-  default Timer scheduleTick(long intervalNanos, Runnable task) {
-    return schedule(intervalNanos, task);
-  }
-
   /** Never decreases, is not negative, and is comparable only within this process. */
   long getMonotonicNanos();
 

@@ -6,7 +6,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.Future;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.WallClock;
-import io.tierflow.transport.loop.AlignedClock;
 import io.tierflow.transport.loop.LoopPool;
 import io.tierflow.transport.loop.MovableLoop;
 import java.util.concurrent.RejectedExecutionException;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 
 /** An event loop that runs tasks, timers and sockets. It requires Linux, for epoll. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
   private static final WallClock WALL_CLOCK = new WallClock(new SystemClocks());
 
   private final MovableLoop ioLoop;
@@ -55,13 +55,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public Timer scheduleTick(long intervalNanos, Runnable task) {
-    return schedule(AlignedClock.computeTickDelayNanos(getMonotonicNanos(), intervalNanos), task);
-  }
-
-  @Override
   public long getMonotonicNanos() {
-    return AlignedClock.getNanos();
+    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
   }
 
   @Override

@@ -48,6 +48,6 @@ public final class DiskMonitor {
         usableBytes - resumeBytes - space.getReservedBytes(DiskSpace.Purpose.SNAPSHOT);
     core.setDiskUsage(Math.max(0, plannableBytes), totalBytes.getAsLong(), nearlyFull);
     core.setRewriteDiskBytes(plannableBytes - space.getMinFreeBytes());
-    context.loop().scheduleTick(INTERVAL_NANOS, this::measureUsage);
+    context.loop().schedule(INTERVAL_NANOS, this::measureUsage);
   }
 }

@@ -18,7 +18,7 @@ public record LogMonitor(LoopContext context, NodeCore core, DiskMonitor disk, W
     if (disk.isNearlyFull()) {
       log.releaseDiskSpace();
     }
-    context.loop().scheduleTick(INTERVAL_NANOS, this::updateLog);
+    context.loop().schedule(INTERVAL_NANOS, this::updateLog);
   }
 
   /**

@@ -61,7 +61,7 @@ final class WorkerBalancer {
     } else if (isBalancing && readyCheckCount > 0 && readyCheckCount % CHECKS_PER_ROUND == 0) {
       viewSource.accept(this::runRound);
     }
-    context.loop().scheduleTick(CHECK_INTERVAL_NANOS, this::checkReadiness);
+    context.loop().schedule(CHECK_INTERVAL_NANOS, this::checkReadiness);
   }
 
   /** Returns whether every member that is not down has answered in time. */

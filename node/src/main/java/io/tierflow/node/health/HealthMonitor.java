@@ -63,7 +63,7 @@ public final class HealthMonitor {
 
   public void start() {
     lastProbeNanos = context.loop().getMonotonicNanos();
-    context.loop().scheduleTick(settings.probeIntervalNanos(), this::runProbes);
+    context.loop().schedule(settings.probeIntervalNanos(), this::runProbes);
   }
 
   public NodeHealth getHealth() {

@@ -108,7 +108,7 @@ public final class Monitoring {
           NodeSample sample = NodeSample.create(core, local, events);
           latestSample = sample;
           health.onSample(sample);
-          loop.scheduleTick(SAMPLE_INTERVAL_NANOS, this::sampleNode);
+          loop.schedule(SAMPLE_INTERVAL_NANOS, this::sampleNode);
         });
   }
 

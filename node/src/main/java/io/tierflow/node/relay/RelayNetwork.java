@@ -56,7 +56,7 @@ public final class RelayNetwork implements Network {
   }
 
   public void start() {
-    context.loop().scheduleTick(TICK_NANOS, this::runTick);
+    context.loop().schedule(TICK_NANOS, this::runTick);
   }
 
   public void onMetadata(Metadata metadata) {

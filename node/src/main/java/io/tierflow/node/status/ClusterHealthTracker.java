@@ -64,7 +64,7 @@ public final class ClusterHealthTracker implements ClusterHealth {
     if (nowNanos - nextAnnouncementNanos < 0) {
       return;
     }
-    nextAnnouncementNanos = nowNanos - nowNanos % INTERVAL_NANOS + INTERVAL_NANOS;
+    nextAnnouncementNanos = nowNanos + INTERVAL_NANOS;
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
             .setQueryId(ANNOUNCEMENT_QUERY_ID)

@@ -19,7 +19,7 @@ final class Ticker {
   }
 
   void start(Runnable onTick) {
-    loop.scheduleTick(
+    loop.schedule(
         TimeUnit.MILLISECONDS.toNanos(settings.heartbeatIntervalMillis()),
         () -> {
           tickCount++;
