@@ -54,8 +54,10 @@ public final class CoreBridge {
     return replyQueues.getFirst();
   }
 
+  /** Also true until this node has joined, so that a search gets UNAVAILABLE and is retried. */
   boolean hasIndex() {
     return core.getSearchCalls().hasExternalIndex()
+        || core.getMetadata().getMembersCount() == 0
         || SearchCalls.isIndexEnabled(core.getMetadata().getHistory().getSettings());
   }
 
