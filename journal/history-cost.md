@@ -40,6 +40,9 @@ The smaller checkpoint was meant to protect the Raft log's fsyncs from bursts. A
 
 About 8 us on one node and an estimated 4 to 5 on the replicas: under the budget at 150 us per message, and probably over it at 100. A real cluster on my three cores never left its warm-up, so it gave no sum.
 Its index's thread took 6.4 us of 361 per offered message.
+A single node at 4,812 messages/s with 10,000 live instances gave 7.0, 7.3, 7.6 and 6.7 us of 200 to 218, in four windows of 20 s.
+
+Two profiles showed 150 us at that rate. Both were of a plain `local start`, and so of the level `elements`.
 
 ## What would come next
 
