@@ -71,6 +71,21 @@ class HistoryRulesTest {
   }
 
   @Test
+  void cursorFromBeforeARestoreOfTheDisksCausesAGap() throws RefusalException {
+    runCheckpoints(9, 100);
+    execute(HistoryOperation.newBuilder().setCheckCursor(10));
+    assertThat(getHistory().getRestartCheckpoint()).isZero();
+    assertThatThrownBy(() -> execute(HistoryOperation.newBuilder().setCheckCursor(Long.MAX_VALUE)))
+        .hasMessageContaining("not from this cluster");
+
+    execute(HistoryOperation.newBuilder().setCheckCursor(11));
+
+    assertThat(getHistory().getRestartCheckpoint())
+        .isEqualTo(state.getHeader().getCheckpoint())
+        .isGreaterThan(12);
+  }
+
+  @Test
   void clockThatWasAheadKeepsNoSegment() {
     state.editHeader().setCheckpointTimeMillis(Duration.ofDays(400).toMillis());
     runCheckpoints(CHECKPOINTS_PER_HOUR / 2, 100);

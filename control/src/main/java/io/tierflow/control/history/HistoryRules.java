@@ -24,6 +24,12 @@ public final class HistoryRules {
 
   private static final long MIN_MAX_BYTES = 64 << 10;
 
+  /** More than two years of checkpoints. A cursor that is further ahead is taken as invalid. */
+  private static final long MAX_RESTORED_CHECKPOINT_COUNT = 1 << 24;
+
+  /** Covers the consumers that had read further than the one that reveals a restore. */
+  private static final long RESTORE_MARGIN_CHECKPOINT_COUNT = 1_000;
+
   private static final HistorySettings DEFAULT_SETTINGS =
       HistorySettings.newBuilder()
           .setLevel(Level.INSTANCES)
@@ -72,6 +78,7 @@ public final class HistoryRules {
       case CONFIGURE -> changeSettings(state, operation.getConfigure());
       case OPEN_GAP -> response.setGapCheckpoint(openGap(state, operation.getOpenGap()));
       case ACKNOWLEDGE -> acknowledgeCursor(state, operation.getAcknowledge());
+      case CHECK_CURSOR -> checkCursor(state, operation.getCheckCursor());
       case DELETE_CONSUMER -> {
         int index = findConsumerIndex(state, operation.getDeleteConsumer());
         requireCondition(index >= 0, "no consumer has the name " + operation.getDeleteConsumer());
@@ -142,6 +149,18 @@ public final class HistoryRules {
         .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint))
         .setSnapshotConsumer(gap.getConsumer());
     return checkpoint;
+  }
+
+  private static void checkCursor(ClusterState state, long checkpoint) throws RefusalException {
+    long current = state.getHeader().getCheckpoint();
+    requireCondition(
+        checkpoint >= 0 && checkpoint - current <= MAX_RESTORED_CHECKPOINT_COUNT,
+        "the cursor is not from this cluster");
+    if (checkpoint > current) {
+      state.editHeader().setCheckpoint(checkpoint + RESTORE_MARGIN_CHECKPOINT_COUNT);
+      History.Builder history = state.getHeader().getHistory().toBuilder();
+      state.editHeader().setHistory(EventRetention.restartEvents(state, history));
+    }
   }
 
   private static void acknowledgeCursor(ClusterState state, AcknowledgeRequest request)

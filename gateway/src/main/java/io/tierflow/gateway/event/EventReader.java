@@ -88,6 +88,9 @@ public final class EventReader {
       failStream("This node has not heard from the control group yet", false);
     } else if (after.getClusterId() == 0) {
       openGap(Gap.newBuilder().setCause(Gap.Cause.NEW_CONSUMER));
+    } else if (after.getClusterId() == metadata.getClusterId()
+        && after.getCheckpoint() > metadata.getCheckpoint()) {
+      checkCursor(after.getCheckpoint());
     } else if (after.getClusterId() == metadata.getClusterId()) {
       startCheckpoint = after.getCheckpoint();
       progress = new SlotProgress(startCheckpoint);
@@ -192,6 +195,21 @@ public final class EventReader {
           } else if (!isClosed) {
             continueAfterGap(gap.setCursor(createCursor(response.getGapCheckpoint())));
           }
+        });
+  }
+
+  /** Either this node is behind or the disks were restored. In both cases a later stream works. */
+  private void checkCursor(long checkpoint) {
+    readers.control.submitRequest(
+        ControlRequest.newBuilder()
+            .setHistory(HistoryOperation.newBuilder().setCheckCursor(checkpoint))
+            .build(),
+        CONTROL_TIMEOUT_MILLIS,
+        response -> {
+          boolean isRefused = response.getStatus() == ControlResponse.Status.REFUSED;
+          failStream(
+              isRefused ? response.getErrorMessage() : "This node has not reached the cursor yet",
+              isRefused);
         });
   }
 
