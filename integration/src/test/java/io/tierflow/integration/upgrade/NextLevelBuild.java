@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A build of the next feature level: this one, with a few classes recompiled. It changes all
@@ -53,12 +54,16 @@ final class NextLevelBuild {
 
   private static void changeRecords(SourceEdits edits) throws IOException {
     edits.setField("RecordWriter", "NEWEST_VERSION", Integer.toString(LEVEL));
-    edits.replaceMatch(
-        "RecordWriter",
-        "length = MARKER_BYTES;",
-        match ->
-            match.group()
-                + "if (getVersion() >= %d) writeLong(%s.RECORD_FIELD);".formatted(LEVEL, FEATURES));
+    // A record and a nested section each begin with a marker.
+    for (String markerEnd : List.of("length = MARKER_BYTES;", "array[start + 1] = 0;")) {
+      edits.replaceMatch(
+          "RecordWriter",
+          Pattern.quote(markerEnd),
+          match ->
+              match.group()
+                  + "if (getVersion() >= %d) writeLong(%s.RECORD_FIELD);"
+                      .formatted(LEVEL, FEATURES));
+    }
     edits.replaceMatch(
         "RecordReader",
         "(?s)this.version = .*?;",
