@@ -366,3 +366,8 @@ These are the results of release 0.1.0.
 
 With up to 1,000 simulated nodes, [idle traffic per node](scale-limits.md) stays constant. The first limit is that losing a tenth of the nodes at once stops about 3% of
 the partitions, unless zones separate their replicas.
+
+## Release 0.3.0 alone
+
+Three runs of `bin/measure bench --scale 1,3 --population 200000 --warm-up 20s --duration 15s --verify-sample 5000` took 238, 214 and 271 µs per message at scale 1, with a p99 of 58, 62 and 69 ms, and served
+57,357, 60,071 and 54,168 messages/s at scale 3. [Its kills](failover-benchmark.md) stalled for 425 ms in the median and 746 ms at worst, before the generator's [last correction](failover-chain.md#changes).

@@ -46,6 +46,18 @@ The second sum passed every test, and [failed on a real node](bugs/uneven-overlo
 The maximum was first that of the backlog itself, and `SlotStarvationTest` failed with a wait of 52 s. Calls timed out and came again, so the backlog fell slowly from 1,070 to 600 while arrivals were up to 100 times the answers.
 A tolerance below the maximum and a maximum over the last 3 s both failed too; a trace then showed the cause. The maximum is now that of arrivals less answers, which is the backlog as long as nothing is dropped. The table is from before that change.
 
+## On real processes
+
+| Run, one each | Goodput per second | Longest wait for a refusal |
+| --- | --- | --- |
+| `lose-cpu` at scale 1.8, three nodes of 4 cores | 29,000 to 38,000 for 7 s, then 39,000 to 49,000 | 3.2 s; about 0.1 s in half of the later seconds, and 2 s in four |
+| `lose-cpu` at scale 0.45, one node of 2 shared cores | About 6,500 | 2.3 s in the first 3 s, then under 0.1 s |
+| The same with `max-slowdown: 0s`, by the sum | About 8,500 | 112 ms |
+| A step from scale 1 to 3 | 65,117; release 0.3.0 56,880 and 54,211 | p99 2,224 ms; release 0.3.0 127 and 428 ms |
+
+The last row is a regression, whose cause was not traced. Probably the demand, 1.4 times the capacity and slowed by the sockets, stayed below 1.25 times the peak rate, which had risen with it, and so counted as a slowdown.
+`OverloadTest.aSurgeToLittleAboveTheCapacityIsRefusedBeforeASlowdownWouldBe` shows that in virtual time, and is expected to fail. Comparing the demand with the rate from before the backlog should fix it.
+
 ## What remains
 
 - By default, a loss of more than half leaves a backlog that is older than 2 s, and is refused late. Serving it instead would refuse every new call for up to 10 s, which [an audit had found](load-shedding.md#the-audits-progress-limit).

@@ -153,6 +153,18 @@ class OverloadTest {
     assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
   }
 
+  /** The rate rises with the demand, but that is still far above what it was before the backlog. */
+  @Test
+  @ExpectedFailure(message = "outcomes of the surge")
+  void aSurgeToLittleAboveTheCapacityIsRefusedBeforeASlowdownWouldBe() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(2, 4_000);
+
+    offerLoad(6, 2_500);
+
+    assertThat(counts).as("outcomes of the surge").containsKey(Outcome.OVERLOADED);
+  }
+
   @Test
   void aSurgeIsRefusedBeforeAStallWouldBe() {
     fixture.serviceNanos = 1_000_000_000 / 5_000;
