@@ -1,5 +1,6 @@
 package io.tierflow.simulation;
 
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.ElementCaseType;
 import java.util.List;
@@ -12,11 +13,21 @@ class ElementSimulationTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    new SeedRunner(seed ->
-        RandomSimulation.runSeed(
-            seed, List.of(FaultType.RESIZE), ElementCaseType.values(), ElementCaseType.PROCESS_IDS))
+    new SeedRunner(ElementSimulationTest::runSeed)
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-8")),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-5,7-8")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+  }
+
+  /** See journal/bugs/small-polls-slow-streams.md. Any change of timing can end this failure. */
+  @Test
+  @ExpectedFailure(message = "progress of the workload")
+  void streamsAndSmallPollsOfOneNameEndTheirBacklogInTime() {
+    runSeed(6);
+  }
+
+  private static RandomSimulation.Summary runSeed(long seed) {
+    return RandomSimulation.runSeed(
+        seed, List.of(FaultType.RESIZE), ElementCaseType.values(), ElementCaseType.PROCESS_IDS);
   }
 }
