@@ -210,6 +210,8 @@ class GrpcMemoryTest {
 
   @Test
   void limitsTheOpenHealthCallsOfAConnection() throws Exception {
+    // A channel keeps the order of its calls only once it is connected.
+    assertThat(publishMessage().isOk()).isTrue();
     List<CompletableFuture<Status>> watches =
         IntStream.range(0, 20).mapToObj(_ -> startWatch(StringValue.of(""))).toList();
 
