@@ -16,6 +16,8 @@ and stops those streams on its own gateway meanwhile. These rules are unchanged 
 
 My first guesses were the new overload detector and the idle job queue. Undoing the whole seconds would have made the seed pass by chance, at the same slow rate, so I left them.
 
-**Not fixed.** The gateway would have to tell apart the workers that share a name.
+**Not fixed.** The gateway would have to tell apart the workers that share a name. The stock client streams over gRPC and polls over REST, through a load balancer, so neither a connection nor an address identifies it.
+Letting the polls win instead would stop the streams of a fleet of small stock workers, most of which then pause their polls for up to a minute. That fleet is the case that occurs without a mistake in the names, so the rule stays.
 
-**Test.** `ElementSimulationTest.streamsAndSmallPollsOfOneNameEndTheirBacklogInTime` runs that seed as an expected failure, and the default seeds omit it.
+**Tests.** Seed 6 was first kept as an expected failure, which any change of timing could end, while another seed could begin to fail. The random workload had demanded a throughput that `docs/workers.md` excludes for workers of different kinds with one name.
+Its workers now share their name only until the test waits for progress, with the same seeds and limits. `StreamingWorkerSimulationTest.smallPollerSharesABacklogWithAStreamOfItsName` is the expected failure, and passes with another name.

@@ -1,6 +1,5 @@
 package io.tierflow.simulation;
 
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.ElementCaseType;
 import java.util.List;
@@ -15,15 +14,8 @@ class ElementSimulationTest {
   void passesSeeds() {
     new SeedRunner(ElementSimulationTest::runSeed)
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-5,7-8")),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-8")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
-  }
-
-  /** See journal/bugs/small-polls-slow-streams.md. Any change of timing can end this failure. */
-  @Test
-  @ExpectedFailure(message = "progress of the workload")
-  void streamsAndSmallPollsOfOneNameEndTheirBacklogInTime() {
-    runSeed(6);
   }
 
   private static RandomSimulation.Summary runSeed(long seed) {

@@ -229,6 +229,30 @@ class StreamingWorkerSimulationTest {
     assertThat(pollingWorker.receivedJobKeys).hasSizeGreaterThanOrEqualTo(20);
   }
 
+  /** See journal/bugs/small-polls-slow-streams.md. */
+  @Test
+  @ExpectedFailure(message = "jobs of the polling worker")
+  void smallPollerSharesABacklogWithAStreamOfItsName() {
+    assertThat(countJobsOfSmallPoller("")).as("jobs of the polling worker").isGreaterThan(100);
+  }
+
+  @Test
+  void smallPollerSharesABacklogWithAStreamOfAnotherName() {
+    assertThat(countJobsOfSmallPoller("poller")).isGreaterThan(100);
+  }
+
+  private int countJobsOfSmallPoller(String pollerName) {
+    new StockWorkerModel(scenario, getMachine(0), DEFAULT_TIMEOUT, Duration.ofMillis(200))
+        .openStream(() -> getMachine(1));
+    createInstances(600);
+    StockWorkerModel poller =
+        new StockWorkerModel(scenario, getMachine(0), DEFAULT_TIMEOUT, Duration.ofMillis(10));
+    poller.name = pollerName;
+    poller.startPolling(2);
+    scenario.runForMillis(10_000);
+    return poller.receivedJobKeys.size();
+  }
+
   /** A kill of a gateway makes each lease that it has yet to return wait for its timeout. */
   @Test
   @ExpectedFailure(message = "returned leases")

@@ -160,6 +160,15 @@ final class SimulatedWorker {
       node.loop().execute(() -> Optional.ofNullable(handle).ifPresent(JobHandle::close));
     }
 
+    /**
+     * All workers share one name, which exercises the rules for a worker that streams and polls.
+     * Those rules promise throughput only to workers of different kinds with different names.
+     */
+    @Override
+    public String getWorkerName() {
+      return !streaming && workload.isProgressRequired() ? "poller" : "";
+    }
+
     @Override
     public void onJobs(List<LeasedJob> jobs) {
       if (closed || sampleError()) {

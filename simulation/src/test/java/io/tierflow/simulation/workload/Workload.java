@@ -73,6 +73,7 @@ public final class Workload {
   private SimulatedCluster cluster;
   private boolean deployed;
   private boolean isRelocationEnabled = true;
+  private boolean isProgressRequired;
 
   /** {@code clocksCorrect} promises that no clock is skewed, which permits stricter checks. */
   public Workload(SimulatedCluster cluster, boolean clocksCorrect) {
@@ -164,12 +165,18 @@ public final class Workload {
   public void finishAndVerify(Duration timeout) {
     waitForDeployment();
     stopArrivals();
+    isProgressRequired = true;
     cluster.waitUntilEmpty("the workload", this::getUnfinishedCases, timeout);
+    isProgressRequired = false;
     // Each reconnection is a pending step, so a gateway that keeps closing streams fails this wait.
     isRelocationEnabled = false;
     cluster.waitUntil("the last calls", client::isIdle, timeout);
     isRelocationEnabled = true;
     cases.values().forEach(WorkloadCase::verifyResult);
+  }
+
+  boolean isProgressRequired() {
+    return isProgressRequired;
   }
 
   boolean isRelocationEnabled() {
