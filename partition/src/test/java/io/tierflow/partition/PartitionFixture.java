@@ -7,6 +7,7 @@ import io.tierflow.partition.host.ReportSink;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.AttemptTiming;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.GroupReport;
@@ -36,6 +37,7 @@ final class PartitionFixture implements Network, ReportSink {
   final Map<Integer, FakeSession> sessions = new TreeMap<>();
   final List<Envelope> handoffMessages = new ArrayList<>();
   final List<Long> unknownCallIds = new ArrayList<>();
+  final List<AttemptTiming> timings = new ArrayList<>();
   final List<EngineHost> engineHosts = new ArrayList<>();
   final PartitionHost host;
   final SimulatedProcess process;
@@ -167,6 +169,7 @@ final class PartitionFixture implements Network, ReportSink {
         .getResponsesList()
         .forEach(each -> responses.put(each.getCallId(), each));
     unknownCallIds.addAll(envelope.getResponses().getUnknownCallIdsList());
+    timings.addAll(envelope.getResponses().getTimingsList());
     if (envelope.hasHandoff()) {
       handoffMessages.add(envelope);
       if (scheduler.getRandom().nextDouble() >= handoffLossProbability) {

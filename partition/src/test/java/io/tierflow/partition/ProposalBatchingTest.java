@@ -2,6 +2,9 @@ package io.tierflow.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.CallIds;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.RequestBatch;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,33 @@ class ProposalBatchingTest {
     fixture.scheduler.runFor(Duration.ofMillis(10));
 
     assertThat(session.getLastIndex()).isEqualTo(firstIndex + 2);
+  }
+
+  @Test
+  void reportsTheWaitsOfASampledCallForItsBatchAndItsCommit() {
+    holdCommits();
+    sendMessages(1);
+    RequestBatch.Builder batch = RequestBatch.newBuilder().setPartitionId(1);
+    for (int callNumber = 1; callNumber <= 64; callNumber++) {
+      batch
+          .addRequestsBuilder()
+          .setCallId(CallIds.createCallId(callNumber, 1))
+          .setSlot(7)
+          .setPublishMessage(PublishMessage.newBuilder().setName("add").setCorrelationKey("key"));
+    }
+    fixture.sendBatch(batch);
+    fixture.scheduler.runFor(Duration.ofMillis(50));
+
+    session.setHeld(false);
+    fixture.scheduler.runFor(Duration.ofMillis(2));
+
+    assertThat(fixture.timings)
+        .singleElement()
+        .satisfies(timing -> {
+          assertThat(timing.getQueueNanos() + timing.getExecutionNanos()).isBetween(0L, 3_000_000L);
+          assertThat(timing.getBatchNanos()).isBetween(6_000_000L, 10_000_000L);
+          assertThat(timing.getCommitNanos()).isBetween(40_000_000L, 44_000_000L);
+        });
   }
 
   /** The log's own limit counts compressed bytes, but the heap holds the uncompressed ones. */

@@ -6,6 +6,7 @@ package io.tierflow.protocol;
  */
 public final class CallIds {
   private static final int ATTEMPT_BITS = 20;
+  private static final int SAMPLING_INTERVAL = 64;
 
   private CallIds() {}
 
@@ -16,5 +17,10 @@ public final class CallIds {
   /** Returns 0 for an id that belongs to no call, such as that of a probe. */
   public static long getCallNumber(long callId) {
     return callId >>> ATTEMPT_BITS;
+  }
+
+  /** Returns whether the leader reports the timing of this attempt. That is one call in 64. */
+  public static boolean isSampled(long callId) {
+    return getCallNumber(callId) % SAMPLING_INTERVAL == SAMPLING_INTERVAL - 1;
   }
 }

@@ -10,6 +10,7 @@ import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Request;
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /** One client call across its attempts. */
 final class Call {
@@ -37,7 +38,11 @@ final class Call {
   /** When the attempt in flight was sent, or the leader was last asked about it. */
   long lastContactNanos;
 
+  long sentNanos;
   long notBeforeNanos;
+
+  /** Set if the leader has reported the timing of the latest attempt. */
+  @Nullable CallSample sample;
 
   /** The attempts that the leader has reported as unknown. */
   int lostAttemptCount;

@@ -177,6 +177,8 @@ final class CallQueue {
         if (call.isResultWait() || tryEnterWindow(call)) {
           call.isInFlight = true;
           call.lastContactNanos = nowNanos;
+          call.sentNanos = nowNanos;
+          call.sample = null;
           inFlight.add(call);
           due.add(call);
         }

@@ -16,6 +16,7 @@ import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.RoutingTable;
+import io.tierflow.protocol.schema.AttemptTiming;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
@@ -285,6 +286,7 @@ public final class RequestRouter {
     boolean isStaleProbeAnswer = false;
     int callCountBefore = calls.size();
     boolean hasSlotMoved = false;
+    recordTimings(batch, nowNanos);
     // Refusals come before the hint: an attempt that was refused must not count as abandoned.
     for (Response response : batch.getResponsesList()) {
       if (response.getStatus() == Response.Status.NOT_LEADER) {
@@ -320,6 +322,15 @@ public final class RequestRouter {
     channel.updateGate(pending, nowNanos);
     if (hasSlotMoved) {
       rerouteCalls();
+    }
+  }
+
+  private void recordTimings(ResponseBatch batch, long nowNanos) {
+    for (AttemptTiming timing : batch.getTimingsList()) {
+      Call call = calls.get(CallIds.getCallNumber(timing.getCallId()));
+      if (call != null && call.getLatestCallId() == timing.getCallId()) {
+        call.sample = new CallSample(timing, call.sentNanos, nowNanos);
+      }
     }
   }
 
@@ -409,8 +420,13 @@ public final class RequestRouter {
     if (!call.isResultWait()) {
       pending.removeCall(call);
     }
-    context.callObserver.onCallFinished(
-        call.getCommand(), result.outcome(), context.getNanos() - call.submittedNanos);
+    long nowNanos = context.getNanos();
+    long latencyNanos = nowNanos - call.submittedNanos;
+    context.callObserver.onCallFinished(call.getCommand(), result.outcome(), latencyNanos);
+    if (call.sample != null && !call.isResultWait()) {
+      context.callObserver.onCallSampled(
+          latencyNanos, call.sample.splitLatency(call.submittedNanos, nowNanos));
+    }
     context.unavailableCallCount += result.outcome() == Outcome.UNAVAILABLE ? 1 : 0;
     context.unknownOutcomeCount += result.outcome() == Outcome.UNKNOWN ? 1 : 0;
     context.deferCallback(() -> call.callback.accept(result));

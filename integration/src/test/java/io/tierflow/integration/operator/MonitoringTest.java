@@ -66,6 +66,24 @@ class MonitoringTest {
   }
 
   @Test
+  void sampledRequestsShowTheirStages() throws Exception {
+    int gatewayId = (getLeaderId() + 1) % 3;
+    try (CamundaClient client = cluster.openClient(gatewayId)) {
+      for (int index = 0; index < 192; index++) {
+        client.newPublishMessageCommand().messageName("unused").correlationKey("key").execute();
+      }
+    }
+
+    List<String> lines = fetchPage(gatewayId, "/metrics").body().lines().toList();
+    assertThat(lines).anyMatch(line -> line.startsWith("tierflow_request_samples_total{bucket="));
+    assertThat(List.of("network", "execution", "commit"))
+        .allSatisfy(stage ->
+            assertThat(lines)
+                .filteredOn(line -> line.contains("stage=\"" + stage + "\"}"))
+                .anyMatch(line -> Double.parseDouble(line.split(" ")[1]) > 0));
+  }
+
+  @Test
   void invalidStartTimerShowsInAMetric() throws Exception {
     // The check at deployment evaluates the expression for the year 1970.
     BpmnModelInstance model =

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tierflow.gateway.call.CallObserver;
+import io.tierflow.gateway.call.CallStage;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.partition.host.PartitionObserver;
@@ -61,6 +62,7 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   private final Counter commandFailures = registry.counter("tierflow.engine.failures");
   private final Counter engineStarts = registry.counter("tierflow.engine.starts");
   private final ExpiredMessageCounters expiredMessages = new ExpiredMessageCounters(registry);
+  private final StageCounters stageCounters = new StageCounters(registry);
 
   @Override
   public void onCallFinished(Request.CommandCase command, Outcome outcome, long latencyNanos) {
@@ -71,6 +73,11 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
           .computeIfAbsent(command, this::createCommandTimer)
           .record(latencyNanos, NANOSECONDS);
     }
+  }
+
+  @Override
+  public void onCallSampled(long latencyNanos, Map<CallStage, Long> nanosByStage) {
+    stageCounters.recordSample(latencyNanos, nanosByStage);
   }
 
   @Override

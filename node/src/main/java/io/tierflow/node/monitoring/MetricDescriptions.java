@@ -12,6 +12,9 @@ final class MetricDescriptions implements MeterFilter {
   private static final Map<String, String> DESCRIPTION_BY_NAME =
       Map.ofEntries(
           entry("request", "Time from the routing of a request to its answer, with all retries"),
+          entry(
+              "request.samples", "Sampled requests, by the upper bound of their latency's bucket"),
+          entry("request.stage.seconds", "Time that those requests have spent in each stage"),
           entry("outcomes", "Ended requests, by outcome"),
           entry("refusals", "Requests refused for overload or a nearly full disk"),
           entry("resends", "Repeated attempts of requests"),

@@ -5,7 +5,9 @@ import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.partition.command.OpenCalls.OpenCall;
+import io.tierflow.partition.commit.AttemptSample;
 import io.tierflow.partition.host.PartitionEnvironment;
+import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
@@ -66,8 +68,11 @@ public final class RequestIntake {
       Response.Status refusal = findRefusal(request);
       if (refusal == null) {
         loadCounter.countCommand(request.getSlot());
+        OpenCall call = state.openCalls.addCall(gateway, request, deadlineMillis);
         state.scheduler.submitCommand(
-            new RequestCommand(state.openCalls.addCall(gateway, request, deadlineMillis)));
+            CallIds.isSampled(request.getCallId())
+                ? new SampledCommand(call)
+                : new RequestCommand(call));
       } else {
         refusals.add(createResponse(request, refusal).build());
       }
@@ -165,8 +170,8 @@ public final class RequestIntake {
         : newest;
   }
 
-  private final class RequestCommand extends Command {
-    private final OpenCall call;
+  private class RequestCommand extends Command {
+    final OpenCall call;
 
     RequestCommand(OpenCall call) {
       Request request = call.getRequest();
@@ -221,6 +226,39 @@ public final class RequestIntake {
 
     private void sendResponse(Response.Builder response) {
       state.pipeline.openEffects().addResponse(call.gateway, response.build());
+    }
+  }
+
+  private final class SampledCommand extends RequestCommand {
+    private final long arrivalNanos = getNanos();
+    private long startNanos;
+    private boolean hasStarted;
+
+    SampledCommand(OpenCall call) {
+      super(call);
+    }
+
+    @Override
+    protected void executeCommand(Transaction transaction) {
+      if (!hasStarted) {
+        hasStarted = true;
+        startNanos = getNanos();
+      }
+      super.executeCommand(transaction);
+    }
+
+    @Override
+    void onDequeued() {
+      super.onDequeued();
+      if (hasStarted) {
+        long callId = call.getRequest().getCallId();
+        state.pipeline.addSample(
+            new AttemptSample(call.gateway, callId, arrivalNanos, startNanos, getNanos()));
+      }
+    }
+
+    private long getNanos() {
+      return state.environment.context.loop().getMonotonicNanos();
     }
   }
 

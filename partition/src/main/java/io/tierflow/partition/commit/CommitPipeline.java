@@ -83,6 +83,13 @@ public final class CommitPipeline {
     return effects;
   }
 
+  /** Reports {@code sample} with the effects of the next entry, if there are any. */
+  public void addSample(AttemptSample sample) {
+    if (!effects.isEmpty()) {
+      effects.addSample(sample);
+    }
+  }
+
   /** Makes the next entry carry the header even if it has no other mutation. */
   public void requestHeaderWrite() {
     headerWriteRequested = true;
@@ -233,6 +240,7 @@ public final class CommitPipeline {
     long commitNanos = nowNanos - proposalNanos;
     environment.congestion.recordCommit(commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
+    batchEffects.attachTimings(proposalNanos, commitNanos);
     batchEffects.releaseEffects(
         environment,
         leader,

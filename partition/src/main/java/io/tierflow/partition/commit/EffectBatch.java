@@ -39,6 +39,7 @@ public final class EffectBatch {
   private final Map<GatewayId, GatewayEffects> lastEffectsByGateway = new HashMap<>();
   private final List<SlotCommand> slotCommands = new ArrayList<>();
   private final List<Runnable> actions = new ArrayList<>();
+  private final List<AttemptSample> samples = new ArrayList<>(0);
 
   public void addResponse(GatewayId gateway, Response response) {
     reserveBytes(gateway, response.getSerializedSize()).addResponses(response);
@@ -58,6 +59,20 @@ public final class EffectBatch {
 
   public void addAction(Runnable action) {
     actions.add(action);
+  }
+
+  void addSample(AttemptSample sample) {
+    samples.add(sample);
+  }
+
+  /** A timing joins an existing envelope, so sampling adds no message and no commit. */
+  void attachTimings(long proposalNanos, long commitNanos) {
+    for (AttemptSample sample : samples) {
+      GatewayEffects effects = lastEffectsByGateway.get(sample.gateway());
+      if (effects != null) {
+        effects.batch.addTimings(sample.toTiming(proposalNanos, commitNanos));
+      }
+    }
   }
 
   boolean isEmpty() {
