@@ -44,11 +44,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 
 /**
  * Measures the CPU time and allocation of a partition leader per message of the shipment workload:
@@ -74,6 +77,7 @@ final class LeaderBenchmark implements Network, ReportSink {
   private final HashedStore store = new HashedStore();
   private final List<ByteString> proposedBatches = new ArrayList<>();
   private final List<LeasedJob> leasedJobs = new ArrayList<>();
+  private final Map<String, LongSummaryStatistics> mutationSizes = new TreeMap<>();
   private final Random random = new Random(1);
   private final int[] shipments = new int[POPULATION];
   private final PartitionHost host;
@@ -153,6 +157,7 @@ final class LeaderBenchmark implements Network, ReportSink {
     }
     for (int round = 0; round < roundCount; round++) {
       elapsedNanos = allocatedBytes = mutationCount = entryBytes = 0;
+      mutationSizes.clear();
       for (int count = 1; count <= MESSAGES_PER_ROUND; count++) {
         addMessage();
         if (count % MESSAGES_PER_BATCH == 0) {
@@ -169,6 +174,10 @@ final class LeaderBenchmark implements Network, ReportSink {
           (double) mutationCount / MESSAGES_PER_ROUND,
           entryBytes / MESSAGES_PER_ROUND);
     }
+    mutationSizes.forEach((kind, sizes) ->
+        System.out.printf(
+            "%s: %.3f per message, of %.0f bytes%n",
+            kind, (double) sizes.getCount() / MESSAGES_PER_ROUND, sizes.getAverage()));
   }
 
   /** Gives a small population the message interval of a large one, without its idle ticks. */
@@ -212,9 +221,23 @@ final class LeaderBenchmark implements Network, ReportSink {
     elapsedNanos += THREADS.getCurrentThreadCpuTime();
     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
     List<MutationBatch> batches = proposedBatches.stream().map(StoreRecords::parseBatch).toList();
-    batches.forEach(batch -> mutationCount += batch.getMutationsCount());
+    batches.forEach(batch -> batch.getMutationsList().forEach(this::countMutation));
     store.write(batches);
     proposedBatches.clear();
+  }
+
+  private void countMutation(Mutation mutation) {
+    mutationCount++;
+    String kind =
+        Arrays.stream(RecordKind.values())
+            .filter(candidate -> candidate.isKindOf(mutation.getKey()))
+            .map(RecordKind::name)
+            .findFirst()
+            .orElse("OTHER");
+    mutationSizes
+        .computeIfAbsent(
+            kind + (mutation.hasValue() ? " put" : " delete"), _ -> new LongSummaryStatistics())
+        .accept(mutation.getSerializedSize());
   }
 
   private void runLeader(Envelope envelope) {
