@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.KeyRecord;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
@@ -135,7 +136,9 @@ class IdempotencyScopeTest extends EngineFixture {
   @CsvSource({"2,OK", "3,NOT_FOUND"})
   void keepsTheResultOfAnInstanceOfFormat2ForAnHour(int version, Response.Status expectedStatus) {
     client.deployResource(createProcess(PROCESS, connectItems(START, createTask("work"), END)));
+    cluster.featureLevel = 3;
     long instanceKey = client.createInstance(PROCESS, "", "");
+    cluster.featureLevel = FeatureLevels.SUPPORTED.getMax();
     setRecordVersion(instanceKey, version);
     client.completeJob("work", "");
     cluster.advanceTime(Limits.IDEMPOTENCY_RETENTION_MILLIS - 10_000);

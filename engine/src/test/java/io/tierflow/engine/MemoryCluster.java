@@ -16,6 +16,7 @@ import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.EventPages;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
@@ -81,6 +82,7 @@ final class MemoryCluster {
   TimeOffset timeOffset = TimeOffset.getDefaultInstance();
 
   long nextCounter = Keys.FIRST_COUNTER;
+  int featureLevel = Integer.getInteger("engine.featureLevel", FeatureLevels.SUPPORTED.getMax());
   int workLimit = Integer.getInteger("engine.workLimit", WorkBudget.DEFAULT_LIMIT);
   int maxTransactionBytes = Limits.MAX_TRANSACTION_BYTES;
 

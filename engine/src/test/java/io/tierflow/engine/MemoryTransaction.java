@@ -5,7 +5,6 @@ import io.tierflow.engine.api.StateMiss;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.api.WorkMeter;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;
@@ -57,7 +56,7 @@ final class MemoryTransaction implements Transaction {
 
   @Override
   public int getFeatureLevel() {
-    return FeatureLevels.SUPPORTED.getMax();
+    return cluster.featureLevel;
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.tierflow.partition.host.ReportSink;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.GroupReport;
@@ -109,6 +110,7 @@ final class LeaderBenchmark implements Network, ReportSink {
                 new WorkflowEngine(
                     engineHost, new ProcessCache(), _ -> deployment, EngineSettings.DEFAULT));
     metadata.setFeatureLevel(FeatureLevels.SUPPORTED.getMax()).addDeployments(deployment);
+    metadata.getHistoryBuilder().getSettingsBuilder().setLevel(Level.INSTANCES);
     metadata.addGroupsBuilder().setGroupId(1).addInitialSlots(Slots.createRange(0, Slots.COUNT));
     metadata
         .addSlotMapBuilder()

@@ -5,9 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.tierflow.protocol.UnknownFormatException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,14 +13,19 @@ import java.util.stream.Stream;
  * Decodes what a {@link RecordWriter} wrote. An unknown version, or reading beyond the end, throws.
  */
 public final class RecordReader {
-  static final VarHandle FIXED_INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-
-  private static final RecordSection ZEROS = new RecordSection(new byte[64], 0, 64);
 
   private final byte[] array;
   private final int limit;
   private final int version;
+
+  /** The bytes below this value stand for runs of zeros. See {@link RecordWriter}. */
+  private final int maxRunLength;
+
+  private final int smallValueBias;
+
+  /** The zeros that remain of the run which was read last. */
+  private int pendingZeroCount;
+
   private int position;
   private long baseKey;
 
@@ -33,12 +35,14 @@ public final class RecordReader {
 
   /** An empty section is a new record, in which every field is 0 or empty. */
   public RecordReader(RecordSection section, long baseKey) {
-    RecordSection source = section.isEmpty() ? ZEROS : section;
-    this.array = source.array;
-    this.position = source.offset;
-    this.limit = source.offset + source.length;
+    this.array = section.array;
+    this.position = section.offset;
+    this.limit = section.offset + section.length;
     this.baseKey = baseKey;
+    this.pendingZeroCount = section.isEmpty() ? Integer.MAX_VALUE : 0;
     this.version = section.isEmpty() ? RecordWriter.NEWEST_VERSION : readVersion();
+    this.maxRunLength = RecordWriter.getMaxRunLength(version);
+    this.smallValueBias = Math.max(0, maxRunLength - 1);
   }
 
   /** A field that version N added is read only if this returns N or more. */
@@ -47,16 +51,25 @@ public final class RecordReader {
   }
 
   public boolean hasRemaining() {
-    return position < limit;
+    return position < limit || pendingZeroCount > 0;
   }
 
   public long readLong() {
-    int offset = position;
-    if (offset < limit && array[offset] >= 0) {
-      position = offset + 1;
-      return array[offset];
+    if (pendingZeroCount > 0) {
+      pendingZeroCount--;
+      return 0;
     }
-    return readMultiByteLong();
+    int offset = position;
+    int first = offset < limit ? array[offset] : -1;
+    if (first < 0) {
+      return readMultiByteLong();
+    }
+    position = offset + 1;
+    if (first < maxRunLength) {
+      pendingZeroCount = first;
+      return 0;
+    }
+    return first - smallValueBias;
   }
 
   public int readInt() {
@@ -77,7 +90,11 @@ public final class RecordReader {
   }
 
   public int readFixedInt() {
-    return (int) FIXED_INT.get(array, advance(Integer.BYTES));
+    int offset = advance(Integer.BYTES);
+    return (array[offset] & 0xFF)
+        | (array[offset + 1] & 0xFF) << 8
+        | (array[offset + 2] & 0xFF) << 16
+        | array[offset + 3] << 24;
   }
 
   public void skipBytes(int count) {

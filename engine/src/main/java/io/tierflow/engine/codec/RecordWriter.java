@@ -19,6 +19,10 @@ import java.util.List;
  * <p>Every record, and every section that can be copied without decoding, starts with a version
  * marker: the bytes {@code 0x80 | version} and 0. Version 1 had none. It starts with a varint of
  * minimal length, which never ends in a 0 after a continuation byte.
+ *
+ * <p>Half of all fields are 0 or empty. From version 4, the bytes 0 to 7 therefore stand for one to
+ * eight such fields, the bytes 8 to 127 for the values 1 to 120, and any other value is a varint of
+ * at least two bytes. That saves about as much as compressing the record would.
  */
 public final class RecordWriter {
   /** The feature level that last changed a layout. See {@link #getVersion}. */
@@ -30,8 +34,16 @@ public final class RecordWriter {
   /** Fits the length of most sections, which then need not move. */
   private static final int RESERVED_LENGTH_BYTES = 2;
 
+  private static final int MAX_RUN_LENGTH = 8;
+
   /** The offset of the marker. */
   private final int start;
+
+  private final int maxRunLength;
+  private final int smallValueBias;
+
+  /** The offset after the last byte that stands for zeros. */
+  private int runEnd;
 
   private byte[] array;
   private int length;
@@ -48,6 +60,8 @@ public final class RecordWriter {
     this.length = MARKER_BYTES;
     this.baseKey = baseKey;
     this.start = 0;
+    this.maxRunLength = getMaxRunLength(getVersion());
+    this.smallValueBias = Math.max(0, maxRunLength - 1);
   }
 
   private RecordWriter(RecordWriter outer, long baseKey) {
@@ -55,6 +69,8 @@ public final class RecordWriter {
     this.start = outer.length + RESERVED_LENGTH_BYTES;
     this.length = start + MARKER_BYTES;
     this.baseKey = baseKey;
+    this.maxRunLength = outer.maxRunLength;
+    this.smallValueBias = outer.smallValueBias;
     array[start] = array[0];
     array[start + 1] = 0;
   }
@@ -66,11 +82,21 @@ public final class RecordWriter {
 
   public void writeLong(long value) {
     int position = length;
-    if ((value & ~0x7FL) == 0 && position < array.length) {
-      array[position] = (byte) value;
-      length = position + 1;
-    } else {
+    if (value == 0 && position == runEnd && array[position - 1] < smallValueBias) {
+      array[position - 1]++;
+      return;
+    }
+    if (!isSmall(value)) {
       writeMultiByteLong(value);
+      return;
+    }
+    ensureCapacity(1);
+    length = position + 1;
+    if (value == 0) {
+      array[position] = 0;
+      runEnd = length;
+    } else {
+      array[position] = (byte) (value + smallValueBias);
     }
   }
 
@@ -84,7 +110,10 @@ public final class RecordWriter {
 
   public void writeFixedInt(int value) {
     ensureCapacity(Integer.BYTES);
-    RecordReader.FIXED_INT.set(array, length, value);
+    array[length] = (byte) value;
+    array[length + 1] = (byte) (value >>> 8);
+    array[length + 2] = (byte) (value >>> 16);
+    array[length + 3] = (byte) (value >>> 24);
     length += Integer.BYTES;
   }
 
@@ -145,7 +174,8 @@ public final class RecordWriter {
   /** Has the effect of {@link #writeSection} with all that {@code nested} has written. */
   public void endSection(RecordWriter nested) {
     int size = nested.length - nested.start;
-    int lengthBytes = CodedOutputStream.computeUInt32SizeNoTag(size);
+    int lengthBytes =
+        isSmall(size) ? 1 : Math.max(2, CodedOutputStream.computeUInt32SizeNoTag(size));
     array = nested.array;
     if (lengthBytes != RESERVED_LENGTH_BYTES) {
       ensureCapacity(lengthBytes + size);
@@ -165,15 +195,23 @@ public final class RecordWriter {
     return new RecordSection(array, start, length - start);
   }
 
+  static int getMaxRunLength(int version) {
+    return version >= 4 ? MAX_RUN_LENGTH : 0;
+  }
+
+  private boolean isSmall(long value) {
+    return value >= 0 && value <= Byte.MAX_VALUE - smallValueBias;
+  }
+
   private void writeMultiByteLong(long value) {
     ensureCapacity(MAX_VARINT_BYTES);
     byte[] target = array;
     int position = length;
     long remaining = value;
-    while ((remaining & ~0x7FL) != 0) {
+    do {
       target[position++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
-    }
+    } while ((remaining & ~0x7FL) != 0);
     target[position] = (byte) remaining;
     length = position + 1;
   }
@@ -187,7 +225,11 @@ public final class RecordWriter {
 
   private void ensureCapacity(int count) {
     if (count > array.length - length) {
-      array = Arrays.copyOf(array, Math.max(2 * array.length, length + count + array.length / 2));
+      growArray(count);
     }
+  }
+
+  private void growArray(int count) {
+    array = Arrays.copyOf(array, Math.max(2 * array.length, length + count + array.length / 2));
   }
 }

@@ -11,7 +11,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.schema.IncidentRecord;
-import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.schema.RecordChange;
 import io.tierflow.engine.state.WorkflowState;
@@ -49,12 +49,12 @@ final class EventDescriptions {
   }
 
   static Instance.Builder describeInstance(Element process, Instance.Action action) {
-    InstanceAttributes.Builder attributes = process.getInstance().getAttributes();
+    InstanceAttributesOrBuilder attributes = process.getInstance().getAttributes();
     Definition definition = process.getDefinition();
     Instance.Builder instance =
         Instance.newBuilder()
             .setAction(action)
-            .setLevelValue(attributes.getHistoryLevel())
+            .setLevelValue(process.getInstance().getHistoryLevel())
             .setStartTimeMillis(process.getDetails().getStartTimeMillis())
             .setDefinitionVersion(definition.metadata().getVersion())
             .setProcessName(limitText(definition.process().getName()))
@@ -160,7 +160,7 @@ final class EventDescriptions {
 
   /** An unsettled instance holds its changes of these records. */
   private ByteString readListedRecord(Element element, ByteString key) {
-    InstanceAttributes.Builder attributes = element.getInstance().getAttributes();
+    InstanceAttributesOrBuilder attributes = element.getInstance().getAttributes();
     for (int index = attributes.getHeldChangesCount() - 1; index >= 0; index--) {
       RecordChange change = attributes.getHeldChanges(index);
       if (change.hasValue() && change.getKey().equals(key)) {

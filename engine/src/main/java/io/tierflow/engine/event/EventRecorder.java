@@ -2,7 +2,7 @@ package io.tierflow.engine.event;
 
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.api.EngineHost;
-import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
@@ -38,7 +38,7 @@ public final class EventRecorder implements VariableListener {
 
   /** Call it for each new element, before it gets variables. */
   public void recordActivation(Element element) {
-    InstanceAttributes.Builder attributes = element.getInstance().getAttributes();
+    InstanceAttributesOrBuilder attributes = element.getInstance().getAttributes();
     if (element.isRoot()) {
       assignLevel(element);
     } else if (attributes.getSnapshotKey() != 0 && isCounted(element.getParent())) {
@@ -61,11 +61,14 @@ public final class EventRecorder implements VariableListener {
 
   /** Call it before the record of {@code element} is removed. */
   public void recordRemoval(Element element) {
-    InstanceAttributes.Builder attributes = element.getInstance().getAttributes();
+    InstanceAttributesOrBuilder attributes = element.getInstance().getAttributes();
     if (attributes.getSnapshotPositionKey() == element.getKey()) {
       Element previous = element.findPreviousSibling();
-      attributes.setSnapshotPositionKey(
-          element.isRoot() ? 0 : (previous == null ? element.getParent() : previous).getKey());
+      element
+          .getInstance()
+          .editAttributes()
+          .setSnapshotPositionKey(
+              element.isRoot() ? 0 : (previous == null ? element.getParent() : previous).getKey());
     }
   }
 
@@ -138,7 +141,6 @@ public final class EventRecorder implements VariableListener {
 
   void assignLevel(Element root) {
     root.getInstance()
-        .getAttributes()
         .setHistoryLevel(host.getHistoryLevel(root.getDefinition().getProcessId()).getNumber());
   }
 
@@ -164,7 +166,7 @@ public final class EventRecorder implements VariableListener {
   }
 
   static boolean hasLevel(Element element, Level level) {
-    return element.getInstance().getAttributes().getHistoryLevel() >= level.getNumber();
+    return element.getInstance().getHistoryLevel() >= level.getNumber();
   }
 
   /**

@@ -65,12 +65,12 @@ public final class InstanceSnapshots {
     if (instance == null || instance.getElementCount() == 0 || !instance.getRoot().isLive()) {
       return true;
     }
-    InstanceAttributes.Builder attributes = instance.getAttributes();
-    if (attributes.getHistoryLevel() == 0) {
+    InstanceAttributes.Builder attributes = instance.editAttributes();
+    if (instance.getHistoryLevel() == 0) {
       recorder.assignLevel(instance.getRoot());
     }
     long positionKey = attributes.getSnapshotPositionKey();
-    if (attributes.getHistoryLevel() == 0 || (!isFirst && positionKey == 0)) {
+    if (instance.getHistoryLevel() == 0 || (!isFirst && positionKey == 0)) {
       return true;
     }
     Element next = isFirst ? instance.getRoot() : findNext(instance.findElement(positionKey));

@@ -119,7 +119,7 @@ public final class RequestRecords {
       key.addBytes(completion.getRequestId().toByteArray());
       index.putEntry(transaction, key.build(), Response.getDefaultInstance());
     }
-    instance.getAttributes().clearCompletions();
+    instance.editAttributes().clearCompletions();
   }
 
   /**

@@ -334,7 +334,7 @@ public final class SubscriptionBarrier implements InputBarrier {
       }
     }
     instance
-        .getAttributes()
+        .editAttributes()
         .removeHeldCloses(instance.getAttributes().getHeldClosesList().indexOf(close));
     execution.getSubscriptions().sendClose(close, false);
   }

@@ -52,7 +52,7 @@ final class Completions {
       return false;
     }
     instance
-        .getAttributes()
+        .editAttributes()
         .addCompletions(
             CompletionRecord.newBuilder()
                 .setRequestId(requestId)

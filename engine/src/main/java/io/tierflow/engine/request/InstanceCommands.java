@@ -65,7 +65,7 @@ final class InstanceCommands {
             .getLifecycle()
             .startInstance(definition, 0, isPlaced ? placementKey : "", ByteString.EMPTY);
     instance
-        .getAttributes()
+        .editAttributes()
         .setStoreResult(command.getStoreResult())
         .addAllResultVariables(command.getFetchVariablesList())
         .setBusinessId(command.getBusinessId())
@@ -78,7 +78,7 @@ final class InstanceCommands {
       return requireNonNull(execution.getLifecycle().findResult(root.getKey()));
     }
     if (command.getStoreResult() && hasIdempotencyKey) {
-      instance.getAttributes().setHasIdempotentResult(true);
+      instance.editAttributes().setHasIdempotentResult(true);
     }
     return Response.newBuilder()
         .setKey(root.getKey())

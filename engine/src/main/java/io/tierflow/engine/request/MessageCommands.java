@@ -45,7 +45,7 @@ final class MessageCommands {
   }
 
   void trackRequestRecord() {
-    ChannelAttributes.Builder channel = getChannel().getAttributes();
+    ChannelAttributes.Builder channel = getChannel().editAttributes();
     channel.setRequestRecordsUntilMillis(
         Math.max(channel.getRequestRecordsUntilMillis(), RequestRecords.getExpiryMillis(request)));
   }

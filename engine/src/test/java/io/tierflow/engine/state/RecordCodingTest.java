@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordCodingTest {
   @Test
@@ -40,18 +42,62 @@ class RecordCodingTest {
     assertThatIllegalStateException().isThrownBy(reader::readLong);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void readsRunsOfZerosAndSmallValuesAroundNestedSections(int version) {
+    for (int seed = 0; seed < 300; seed++) {
+      RecordWriter writer = new RecordWriter(version, 0);
+      List<Long> before = writeSparseFields(writer, new Random(seed));
+      RecordWriter nested = writer.beginSection(0);
+      List<Long> inner = writeSparseFields(nested, new Random(seed + 1_000));
+      writer.endSection(nested);
+      writer.discardSection(writer.beginSection(0));
+      List<Long> after = writeSparseFields(writer, new Random(seed + 2_000));
+
+      RecordReader reader = new RecordReader(writer.toSection());
+      before.forEach(value -> assertThat(reader.readLong()).isEqualTo(value));
+      RecordReader nestedReader = new RecordReader(reader.readSection());
+      inner.forEach(value -> assertThat(nestedReader.readLong()).isEqualTo(value));
+      assertThat(reader.readSection().isEmpty()).isTrue();
+      after.forEach(value -> assertThat(reader.readLong()).isEqualTo(value));
+      assertThat(reader.hasRemaining() || nestedReader.hasRemaining()).isFalse();
+    }
+  }
+
+  @Test
+  void storesEightZerosInOneByte() {
+    RecordWriter writer = new RecordWriter(4, 0);
+    for (int count = 0; count < 17; count++) {
+      writer.writeLong(0);
+    }
+
+    assertThat(writer.toSection().asByteString().toByteArray()).containsExactly(0x84, 0, 7, 7, 0);
+  }
+
+  private static List<Long> writeSparseFields(RecordWriter writer, Random random) {
+    List<Long> values =
+        random
+            .longs(random.nextInt(400), -2, 140)
+            .map(value -> random.nextInt(4) == 0 ? value : 0)
+            .boxed()
+            .toList();
+    values.forEach(writer::writeLong);
+    return values;
+  }
+
   @Test
   void readsARecordWithoutMarkerAsVersion1WhateverItsFirstField() {
     for (int shift = 0; shift < Long.SIZE; shift++) {
       for (long firstField : new long[] {0, (1L << shift) - 1, 1L << shift, (1L << shift) + 2}) {
-        RecordWriter writer = new RecordWriter(RecordWriter.NEWEST_VERSION, 0);
+        // Versions 1 to 3 encode fields alike.
+        RecordWriter writer = new RecordWriter(3, 0);
         writer.writeLong(firstField);
         writer.writeLong(0);
         RecordSection marked = writer.toSection();
         RecordReader reader =
             new RecordReader(new RecordSection(marked.array, 2, marked.length - 2));
 
-        assertThat(new RecordReader(marked).getVersion()).isEqualTo(4);
+        assertThat(new RecordReader(marked).getVersion()).isEqualTo(3);
         assertThat(reader.getVersion()).isEqualTo(1);
         assertThat(reader.readLong()).isEqualTo(firstField);
       }

@@ -47,7 +47,7 @@ public final class Lifecycle {
 
   /** Returns the attributes of a root or called process, without variables and elements. */
   public static InstanceView.Builder describeProcess(Element process) {
-    InstanceAttributes.Builder instance = process.getInstance().getAttributes();
+    InstanceAttributes.Builder instance = process.getInstance().editAttributes();
     return InstanceView.newBuilder()
         .setInstanceKey(process.getKey())
         .setDefinition(process.getDefinition().metadata())
@@ -71,7 +71,7 @@ public final class Lifecycle {
     }
     execution.getServices().requestRecords().moveCompletions(execution, instance);
     boolean storesResult = instance.getAttributes().getStoreResult();
-    instance.getAttributes().clearHoldsStartLock().clearStoreResult();
+    instance.editAttributes().clearHoldsStartLock().clearStoreResult();
     if (!storesResult) {
       return;
     }

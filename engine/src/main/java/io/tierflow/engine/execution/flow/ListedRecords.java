@@ -45,19 +45,18 @@ public final class ListedRecords {
 
   public void putRecord(Instance instance, ByteString key, ByteString value) {
     state.getBudget().chargeBytes(value.size());
-    instance.getAttributes().addHeldChanges(RecordChange.newBuilder().setKey(key).setValue(value));
+    instance.editAttributes().addHeldChanges(RecordChange.newBuilder().setKey(key).setValue(value));
   }
 
   public void deleteRecord(Instance instance, ByteString key) {
-    instance.getAttributes().addHeldChanges(RecordChange.newBuilder().setKey(key));
+    instance.editAttributes().addHeldChanges(RecordChange.newBuilder().setKey(key));
   }
 
   /** Writes the changes of {@code instance}, which is settled. */
   public void releaseChanges(Instance instance) {
-    InstanceAttributes.Builder attributes = instance.getAttributes();
-    writeChanges(attributes);
-    if (attributes.getHasListMarker()) {
-      attributes.clearHasListMarker();
+    writeChanges(instance);
+    if (instance.getAttributes().getHasListMarker()) {
+      instance.editAttributes().clearHasListMarker();
       Transaction transaction = state.getTransaction();
       for (RecordKind kind : KINDS) {
         ByteString key = createStepMarkerKey(kind, instance.getKey());
@@ -70,7 +69,7 @@ public final class ListedRecords {
 
   /** Writes the changes that {@code instance}, which is unsettled, cannot hold. */
   public void limitHeldChanges(Instance instance) {
-    InstanceAttributes.Builder attributes = instance.getAttributes();
+    InstanceAttributes.Builder attributes = instance.editAttributes();
     if (!attributes.getHasListMarker() && getHeldBytes(attributes) > MAX_HELD_BYTES) {
       attributes.setHasListMarker(true);
       for (RecordKind kind : KINDS) {
@@ -78,7 +77,7 @@ public final class ListedRecords {
       }
     }
     if (attributes.getHasListMarker()) {
-      writeChanges(attributes);
+      writeChanges(instance);
     }
   }
 
@@ -92,10 +91,11 @@ public final class ListedRecords {
     KINDS.forEach(kind -> state.getTransaction().delete(createMarkerKey(kind, ownerKey)));
   }
 
-  private void writeChanges(InstanceAttributes.Builder attributes) {
-    if (attributes.getHeldChangesCount() == 0) {
+  private void writeChanges(Instance instance) {
+    if (instance.getAttributes().getHeldChangesCount() == 0) {
       return;
     }
+    InstanceAttributes.Builder attributes = instance.editAttributes();
     Transaction transaction = state.getTransaction();
     for (RecordChange change : attributes.getHeldChangesList()) {
       if (change.hasValue()) {

@@ -10,7 +10,6 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.DueTasks;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.hold.HeldInputs;
-import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.StepQueuePage;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.state.WorkBudget;
@@ -39,7 +38,6 @@ public final class StepQueue {
 
   private final FlowContext execution;
   private final Instance instance;
-  private final InstanceAttributes.Builder attributes;
 
   /** The entries that follow the stored ones. */
   private final Deque<Element> appended = new ArrayDeque<>(4);
@@ -53,9 +51,9 @@ public final class StepQueue {
   StepQueue(FlowContext execution, Instance instance) {
     this.execution = execution;
     this.instance = instance;
-    this.attributes = instance.getAttributes();
-    this.repetitions = new Repetitions(attributes.getStepQueue());
-    if (attributes.hasStepQueue()) {
+
+    this.repetitions = new Repetitions(instance.getAttributes().getStepQueue());
+    if (instance.getAttributes().hasStepQueue()) {
       execution.getSubscriptions().restoreDetached(instance);
     }
   }
@@ -75,7 +73,7 @@ public final class StepQueue {
 
   /** Notes that the steps which remain follow from a message, and from no earlier input. */
   public static void restartSteps(Instance instance) {
-    instance.getAttributes().getStepQueueBuilder().clearSpentWork();
+    instance.editAttributes().getStepQueueBuilder().clearSpentWork();
   }
 
   Instance getInstance() {
@@ -106,8 +104,8 @@ public final class StepQueue {
   /** Notes that the queue is empty, so that the steps of the next input count from zero. */
   void endRun() {
     repetitions = new Repetitions(StepQueueRecord.getDefaultInstance());
-    if (attributes.hasStepQueue()) {
-      attributes.getStepQueueBuilder().clearRunKey().clearSpentWork();
+    if (instance.getAttributes().hasStepQueue()) {
+      instance.editAttributes().getStepQueueBuilder().clearRunKey().clearSpentWork();
     }
   }
 
@@ -118,7 +116,7 @@ public final class StepQueue {
       first.setScheduled(false);
       return first;
     }
-    StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+    StepQueueRecord.Builder record = instance.editAttributes().getStepQueueBuilder();
     StepQueuePage page = firstPage == null ? readFirstPage() : firstPage;
     long elementKey = page.getElementKeys(record.getFirstOffset());
     record.setFirstOffset(record.getFirstOffset() + 1);
@@ -140,7 +138,7 @@ public final class StepQueue {
     appended.forEach(element -> element.setScheduled(false));
     appended.clear();
     if (hasPages()) {
-      StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+      StepQueueRecord.Builder record = instance.editAttributes().getStepQueueBuilder();
       execution
           .getTransaction()
           .deleteRange(createPageKey(record.getFirstPage()), createPageKey(record.getEndPage()));
@@ -151,14 +149,17 @@ public final class StepQueue {
   /** Stores the remaining entries, with exactly one task that continues them. */
   void saveEntries() {
     DueTasks dueTasks = execution.getDueTasks();
-    if (attributes.hasStepQueue()) {
-      dueTasks.cancelStepQueueTask(instance, attributes.getStepQueue().getTaskDueMillis());
+    if (instance.getAttributes().hasStepQueue()) {
+      dueTasks.cancelStepQueueTask(
+          instance, instance.getAttributes().getStepQueue().getTaskDueMillis());
     }
     if (isEmpty()) {
-      attributes.clearStepQueue();
+      if (instance.getAttributes().hasStepQueue()) {
+        instance.editAttributes().clearStepQueue();
+      }
       return;
     }
-    StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+    StepQueueRecord.Builder record = instance.editAttributes().getStepQueueBuilder();
     if (record.getRunKey() == 0) {
       record.setRunKey(execution.getTransaction().generateKey());
     }
@@ -194,13 +195,13 @@ public final class StepQueue {
   }
 
   private boolean hasPages() {
-    return attributes.hasStepQueue()
-        && attributes.getStepQueueOrBuilder().getFirstPage()
-            < attributes.getStepQueueOrBuilder().getEndPage();
+    return instance.getAttributes().hasStepQueue()
+        && instance.getAttributes().getStepQueueOrBuilder().getFirstPage()
+            < instance.getAttributes().getStepQueueOrBuilder().getEndPage();
   }
 
   private StepQueuePage readFirstPage() {
-    StepQueueRecord record = attributes.getStepQueue();
+    StepQueueRecord record = instance.getAttributes().getStepQueue();
     ByteString key = createPageKey(record.getFirstPage());
     StepQueuePage page =
         requireNonNull(execution.getState().readRecord(key, StepQueuePage.parser()));
@@ -217,7 +218,7 @@ public final class StepQueue {
       element.editDetails().setInStepQueuePage(true);
       page.addElementKeys(element.getKey());
     }
-    StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+    StepQueueRecord.Builder record = instance.editAttributes().getStepQueueBuilder();
     execution.getTransaction().put(createPageKey(record.getEndPage()), page.build().toByteString());
     record.setEndPage(record.getEndPage() + 1);
   }

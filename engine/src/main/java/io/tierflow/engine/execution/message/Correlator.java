@@ -255,7 +255,7 @@ public final class Correlator {
   }
 
   public void continueMatching(Channel channel) {
-    channel.getAttributes().setMatchScheduled(false);
+    channel.editAttributes().setMatchScheduled(false);
     for (SubscriberGroup group : channel.getGroups().takeUnmatched()) {
       requestMatch(channel, group, 0);
       if (group.hasUndrainedKeys()) {
@@ -306,7 +306,7 @@ public final class Correlator {
 
   private void scheduleMatch(Channel channel) {
     if (!channel.getAttributes().getMatchScheduled()) {
-      channel.getAttributes().setMatchScheduled(true);
+      channel.editAttributes().setMatchScheduled(true);
       execution.getDueTasks().scheduleMatch(channel);
     }
   }

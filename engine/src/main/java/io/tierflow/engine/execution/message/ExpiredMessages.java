@@ -2,7 +2,6 @@ package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.execution.TransactionContext;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.MessageLog;
@@ -18,23 +17,21 @@ import java.util.function.Predicate;
 final class ExpiredMessages implements MessageLog.PurgeListener {
   private final TransactionContext execution;
   private final Channel channel;
-  private final ChannelAttributes.Builder attributes;
 
   ExpiredMessages(TransactionContext execution, Channel channel) {
     this.execution = execution;
     this.channel = channel;
-    attributes = channel.getAttributes();
   }
 
   void onPublished(long position) {
-    if (attributes.getUnconsumedPosition() == 0 && !channel.isSignal()) {
-      attributes.setUnconsumedPosition(position);
+    if (channel.getUnconsumedPosition() == 0 && !channel.isSignal()) {
+      channel.setUnconsumedPosition(position);
     }
   }
 
   /** A consumer passes over expired messages. */
   void onConsumed(long position) {
-    long startPosition = attributes.getUnconsumedPosition();
+    long startPosition = channel.getUnconsumedPosition();
     if (startPosition != 0 && position >= startPosition) {
       if (position > startPosition) {
         countUntil(message -> message.getPosition() >= position);
@@ -46,7 +43,7 @@ final class ExpiredMessages implements MessageLog.PurgeListener {
   /** A message behind one with a longer TTL can be purged before the position reaches it. */
   @Override
   public void onPurged(List<BufferedMessage> messages) {
-    long startPosition = attributes.getUnconsumedPosition();
+    long startPosition = channel.getUnconsumedPosition();
     if (startPosition != 0) {
       reportCount(messages.stream().filter(next -> next.getPosition() >= startPosition).count());
     }
@@ -54,11 +51,11 @@ final class ExpiredMessages implements MessageLog.PurgeListener {
 
   /** Counts the messages that have expired, and returns when to call again, or 0. */
   long countExpired() {
-    if (attributes.getUnconsumedPosition() == 0 || isDelivering()) {
+    if (channel.getUnconsumedPosition() == 0 || isDelivering()) {
       return 0;
     }
     long nowMillis = execution.getTimeMillis();
-    if (attributes.getUnconsumedExpiryMillis() <= nowMillis) {
+    if (channel.getAttributes().getUnconsumedExpiryMillis() <= nowMillis) {
       if (!channel.getLog().getPages().hasReadCapacity()) {
         return nowMillis;
       }
@@ -67,12 +64,12 @@ final class ExpiredMessages implements MessageLog.PurgeListener {
           result.position(),
           result.message() == null ? nowMillis : result.message().getExpiryMillis());
     }
-    return attributes.getUnconsumedExpiryMillis();
+    return channel.getAttributes().getUnconsumedExpiryMillis();
   }
 
   /** Live and reserved messages do not expire. */
   private boolean isDelivering() {
-    return attributes.getMatchScheduled() || channel.getGroups().isAnyDelivering();
+    return channel.getAttributes().getMatchScheduled() || channel.getGroups().isAnyDelivering();
   }
 
   private MessageLog.SearchResult countUntil(Predicate<BufferedMessage> isEnd) {
@@ -81,7 +78,7 @@ final class ExpiredMessages implements MessageLog.PurgeListener {
         channel
             .getLog()
             .searchMessages(
-                attributes.getUnconsumedPosition(),
+                channel.getUnconsumedPosition(),
                 message -> isEnd.test(message) || !passed.add(message));
     long nowMillis = execution.getTimeMillis();
     reportCount(passed.stream().filter(message -> message.getExpiryMillis() <= nowMillis).count());
@@ -90,9 +87,11 @@ final class ExpiredMessages implements MessageLog.PurgeListener {
 
   private void moveToPosition(long position, long expiryMillis) {
     boolean isAtEnd = position >= channel.getLog().getEndPosition();
-    attributes
-        .setUnconsumedPosition(isAtEnd ? 0 : position)
-        .setUnconsumedExpiryMillis(isAtEnd ? 0 : expiryMillis);
+    channel.setUnconsumedPosition(isAtEnd ? 0 : position);
+    long firstExpiryMillis = isAtEnd ? 0 : expiryMillis;
+    if (channel.getAttributes().getUnconsumedExpiryMillis() != firstExpiryMillis) {
+      channel.editAttributes().setUnconsumedExpiryMillis(firstExpiryMillis);
+    }
   }
 
   private void reportCount(long messageCount) {

@@ -58,7 +58,7 @@ public final class LiveMessages {
 
   /** Starts the TTLs of the held messages that are no longer live. Must follow all matching. */
   static void releaseHeldMessages(TransactionContext execution, Channel channel) {
-    long heldPosition = channel.getAttributes().getFirstHeldPosition();
+    long heldPosition = channel.getFirstHeldPosition();
     if (heldPosition == 0) {
       return;
     }
@@ -69,7 +69,7 @@ public final class LiveMessages {
     }
     startTimeToLive(execution, log, heldPosition, livePosition);
     boolean isAnyLive = log.findMessage(livePosition) != null;
-    channel.getAttributes().setFirstHeldPosition(isAnyLive ? livePosition : 0);
+    channel.setFirstHeldPosition(isAnyLive ? livePosition : 0);
   }
 
   /**

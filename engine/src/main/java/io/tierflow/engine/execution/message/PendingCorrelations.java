@@ -2,7 +2,6 @@ package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.HeldAnswers;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingCorrelation;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.protocol.schema.Request;
@@ -20,7 +19,7 @@ public final class PendingCorrelations {
   private PendingCorrelations() {}
 
   public static void addRequest(Channel channel, Request request, long messageKey, long position) {
-    PendingCorrelation.Builder pending = channel.getAttributes().addPendingCorrelationsBuilder();
+    PendingCorrelation.Builder pending = channel.editAttributes().addPendingCorrelationsBuilder();
     pending.setMessageKey(messageKey).setPosition(position);
     if (request.hasRequestId()) {
       pending
@@ -47,29 +46,30 @@ public final class PendingCorrelations {
   }
 
   static void onApplied(Channel channel, long messageKey, long instanceKey) {
-    setInstanceKey(channel.getAttributes(), messageKey, instanceKey, false);
+    setInstanceKey(channel, messageKey, instanceKey, false);
   }
 
   /** A response names a started instance in preference to one that was waiting. */
   public static void onStarted(Channel channel, long messageKey, long instanceKey) {
-    setInstanceKey(channel.getAttributes(), messageKey, instanceKey, true);
+    setInstanceKey(channel, messageKey, instanceKey, true);
   }
 
   /** Records and answers the requests whose outcome is known. Must follow all matching. */
   public static void settleRequests(MessageContext execution, Channel channel) {
-    ChannelAttributes.Builder record = channel.getAttributes();
-    if (record.getPendingCorrelationsCount() == 0) {
+
+    if (channel.getAttributes().getPendingCorrelationsCount() == 0) {
       return;
     }
-    List<PendingCorrelation> requests = List.copyOf(record.getPendingCorrelationsList());
-    record.clearPendingCorrelations();
+    List<PendingCorrelation> requests =
+        List.copyOf(channel.getAttributes().getPendingCorrelationsList());
+    channel.editAttributes().clearPendingCorrelations();
     for (PendingCorrelation pending : requests) {
       Response.Builder response = Response.newBuilder();
-      if (record.getMatchScheduled()
+      if (channel.getAttributes().getMatchScheduled()
           || LiveMessages.isLive(channel, pending.getMessageKey())
           || (pending.getHasStarted()
               && execution.getPendingStarts().isPending(pending.getMessageKey()))) {
-        record.addPendingCorrelations(pending);
+        channel.editAttributes().addPendingCorrelations(pending);
       } else if (pending.getInstanceKey() != 0) {
         response.getInstanceBuilder().setInstanceKey(pending.getInstanceKey());
         answerRequest(execution, pending, response.setKey(pending.getMessageKey()).build());
@@ -82,11 +82,12 @@ public final class PendingCorrelations {
   }
 
   private static void setInstanceKey(
-      ChannelAttributes.Builder record, long messageKey, long instanceKey, boolean isStart) {
-    for (int index = 0; index < record.getPendingCorrelationsCount(); index++) {
-      PendingCorrelation pending = record.getPendingCorrelations(index);
+      Channel channel, long messageKey, long instanceKey, boolean isStart) {
+    for (int index = 0; index < channel.getAttributes().getPendingCorrelationsCount(); index++) {
+      PendingCorrelation pending = channel.getAttributes().getPendingCorrelations(index);
       if (pending.getMessageKey() == messageKey && (isStart || pending.getInstanceKey() == 0)) {
-        record
+        channel
+            .editAttributes()
             .getPendingCorrelationsBuilder(index)
             .setInstanceKey(instanceKey)
             .setHasStarted(isStart);

@@ -2,7 +2,6 @@ package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.HeldAnswers;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingSignal;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Subscriber;
@@ -37,7 +36,7 @@ public final class PendingSignals {
   /** Must precede the signal's matching. */
   static void addSignal(Channel channel, long signalKey, long position, long outboxId) {
     channel
-        .getAttributes()
+        .editAttributes()
         .addPendingSignalsBuilder()
         .setKey(signalKey)
         .setPosition(position)
@@ -61,16 +60,16 @@ public final class PendingSignals {
 
   /** Acknowledges the signals that no subscriber has left to apply. Must follow all matching. */
   public static void settleSignals(MessageContext execution, Channel channel) {
-    ChannelAttributes.Builder record = channel.getAttributes();
-    if (record.getPendingSignalsCount() == 0) {
+
+    if (channel.getAttributes().getPendingSignalsCount() == 0) {
       return;
     }
-    List<PendingSignal> signals = List.copyOf(record.getPendingSignalsList());
-    record.clearPendingSignals();
+    List<PendingSignal> signals = List.copyOf(channel.getAttributes().getPendingSignalsList());
+    channel.editAttributes().clearPendingSignals();
     for (PendingSignal pending : signals) {
       if (pending.getRemainingSubscriberCount() > 0
           || execution.getPendingStarts().isPending(pending.getKey())) {
-        record.addPendingSignals(pending);
+        channel.editAttributes().addPendingSignals(pending);
       } else if (pending.getOutboxId() != 0) {
         new SignalSender(execution).acknowledgeSignal(pending.getOutboxId());
       } else {
@@ -84,13 +83,15 @@ public final class PendingSignals {
   }
 
   private static void countSubscriber(Channel channel, long firstPosition, long lastPosition) {
-    ChannelAttributes.Builder record = channel.getAttributes();
-    for (int index = 0; index < record.getPendingSignalsCount(); index++) {
-      PendingSignal pending = record.getPendingSignals(index);
+
+    for (int index = 0; index < channel.getAttributes().getPendingSignalsCount(); index++) {
+      PendingSignal pending = channel.getAttributes().getPendingSignals(index);
       if (pending.getPosition() >= firstPosition && pending.getPosition() <= lastPosition) {
         int remainingCount = pending.getRemainingSubscriberCount() - 1;
-        record.setPendingSignals(
-            index, pending.toBuilder().setRemainingSubscriberCount(remainingCount));
+        channel
+            .editAttributes()
+            .setPendingSignals(
+                index, pending.toBuilder().setRemainingSubscriberCount(remainingCount));
       }
     }
   }

@@ -2,7 +2,6 @@ package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.FlowContext;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
@@ -37,14 +36,15 @@ public final class Retention {
     }
     channel.purgeRanges(limitMillis);
 
-    if (channel.getAttributes().getRequestRecordsUntilMillis() <= execution.getTimeMillis()) {
-      channel.getAttributes().clearRequestRecordsUntilMillis();
+    long recordsUntilMillis = channel.getAttributes().getRequestRecordsUntilMillis();
+    if (recordsUntilMillis != 0 && recordsUntilMillis <= execution.getTimeMillis()) {
+      channel.editAttributes().clearRequestRecordsUntilMillis();
     }
   }
 
   public void runCleanup(Channel channel, long dueMillis) {
     if (channel.getAttributes().getCleanupDueMillis() == dueMillis) {
-      channel.getAttributes().clearCleanupDueMillis();
+      channel.editAttributes().clearCleanupDueMillis();
       purgeMessages(channel);
     }
   }
@@ -93,25 +93,25 @@ public final class Retention {
     long expiryMillis = new ExpiredMessages(execution, channel).countExpired();
     scheduleExpiry(channel, log.sealFullTail());
 
-    ChannelAttributes.Builder record = channel.getAttributes();
     if (expiryMillis != 0
-        && (record.getCleanupDueMillis() == 0
-            || record.getCleanupDueMillis() > expiryMillis + 2 * TASK_DELAY_MILLIS)) {
+        && (channel.getAttributes().getCleanupDueMillis() == 0
+            || channel.getAttributes().getCleanupDueMillis()
+                > expiryMillis + 2 * TASK_DELAY_MILLIS)) {
       scheduleCleanup(channel, expiryMillis + TASK_DELAY_MILLIS);
     }
-    if (record.getCleanupDueMillis() != 0
+    if (channel.getAttributes().getCleanupDueMillis() != 0
         || (channel.hasSubscribers() && log.getSummarizedKibibytes() <= MAX_LINGERING_KIBIBYTES)) {
       return;
     }
     long purgeTimeMillis =
-        Math.max(log.getPurgeTimeMillis(), record.getRequestRecordsUntilMillis());
+        Math.max(log.getPurgeTimeMillis(), channel.getAttributes().getRequestRecordsUntilMillis());
     if (purgeTimeMillis != 0) {
       scheduleCleanup(channel, computeDueMillis(purgeTimeMillis));
     }
   }
 
   private static long getUncountedPosition(Channel channel) {
-    long position = channel.getAttributes().getUnconsumedPosition();
+    long position = channel.getUnconsumedPosition();
     return position == 0 ? Long.MAX_VALUE : position;
   }
 
@@ -128,7 +128,7 @@ public final class Retention {
 
   /** An earlier task of the channel becomes stale. */
   private void scheduleCleanup(Channel channel, long dueMillis) {
-    channel.getAttributes().setCleanupDueMillis(dueMillis);
+    channel.editAttributes().setCleanupDueMillis(dueMillis);
     DueTask.Builder task = DueTask.newBuilder().setCleanup(channel.getRef());
     execution.getDueTasks().scheduleTask(dueMillis, task);
   }

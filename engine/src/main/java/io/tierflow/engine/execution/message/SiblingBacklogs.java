@@ -91,7 +91,7 @@ public final class SiblingBacklogs {
       record.addAllHeads(heads.byName().values());
       for (Channel channel : id.mailbox().getInlineChannels()) {
         if (heads.byName().containsKey(channel.getName())) {
-          channel.getAttributes().setHadStoredHead(true);
+          channel.editAttributes().setHadStoredHead(true);
         }
       }
     }

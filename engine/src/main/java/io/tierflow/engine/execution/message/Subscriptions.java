@@ -11,7 +11,6 @@ import io.tierflow.engine.execution.timer.TimerSteps;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.DetachedRecord;
 import io.tierflow.engine.schema.HeldClose;
-import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
@@ -144,7 +143,7 @@ public final class Subscriptions implements EventSubscriptions {
       subscription
           .process()
           .getInstance()
-          .getAttributes()
+          .editAttributes()
           .getStepQueueBuilder()
           .addDetachedSubscriptionsBuilder()
           .setSubscriptionKey(subscription.record().getKey())
@@ -154,7 +153,7 @@ public final class Subscriptions implements EventSubscriptions {
 
   @Override
   public void restoreDetached(Instance instance) {
-    StepQueueRecord.Builder stepQueue = instance.getAttributes().getStepQueueBuilder();
+    StepQueueRecord.Builder stepQueue = instance.editAttributes().getStepQueueBuilder();
     for (DetachedRecord stored : stepQueue.getDetachedSubscriptionsList()) {
       detached.add(
           new DetachedSubscription(
@@ -190,7 +189,7 @@ public final class Subscriptions implements EventSubscriptions {
               .setLastAppliedMessageKey(record.getLastAppliedMessageKey())
               .build();
       if (record.isDrained() || shouldHoldUndrained(instance, close.getSubscription())) {
-        instance.getAttributes().addHeldCloses(close);
+        instance.editAttributes().addHeldCloses(close);
       } else {
         sendClose(close, false);
       }
@@ -204,10 +203,11 @@ public final class Subscriptions implements EventSubscriptions {
     SubscriptionBarrier subscriptionBarrier = execution.getSubscriptionBarrier();
     for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
       Instance instance = execution.getState().getLoadedInstance(index);
-      InstanceAttributes.Builder attributes = instance.getAttributes();
-      if (attributes.getHeldClosesCount() > 0 && subscriptionBarrier.isSettled(instance)) {
-        attributes.getHeldClosesList().forEach(close -> sendClose(close, true));
-        attributes.clearHeldCloses();
+
+      if (instance.getAttributes().getHeldClosesCount() > 0
+          && subscriptionBarrier.isSettled(instance)) {
+        instance.getAttributes().getHeldClosesList().forEach(close -> sendClose(close, true));
+        instance.editAttributes().clearHeldCloses();
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.execution.FlowContext;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.UnconfirmedConsumer;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
@@ -32,18 +31,20 @@ public final class UnconfirmedConsumers {
             .setSubscriptionKey(subscriber.getKey())
             .setStartPosition(position)
             .setEndPosition(position + 1);
-    ChannelAttributes.Builder record = channel.getAttributes();
-    for (int index = record.getUnconfirmedConsumersCount() - 1; index >= 0; index--) {
-      UnconfirmedConsumer older = record.getUnconfirmedConsumers(index);
+
+    for (int index = channel.getAttributes().getUnconfirmedConsumersCount() - 1;
+        index >= 0;
+        index--) {
+      UnconfirmedConsumer older = channel.getAttributes().getUnconfirmedConsumers(index);
       if (older.getInstanceKey() == instanceKey) {
         added
             .setStartPosition(Math.min(position, older.getStartPosition()))
             .setEndPosition(Math.max(position + 1, older.getEndPosition()));
-        record.setUnconfirmedConsumers(index, added);
+        channel.editAttributes().setUnconfirmedConsumers(index, added);
         return;
       }
     }
-    record.addUnconfirmedConsumers(added);
+    channel.editAttributes().addUnconfirmedConsumers(added);
   }
 
   /** Notes that an instance has settled after its subscription took its last buffered message. */
@@ -67,10 +68,12 @@ public final class UnconfirmedConsumers {
   }
 
   private static void removeMatching(Channel channel, Predicate<UnconfirmedConsumer> filter) {
-    ChannelAttributes.Builder record = channel.getAttributes();
-    for (int index = record.getUnconfirmedConsumersCount() - 1; index >= 0; index--) {
-      if (filter.test(record.getUnconfirmedConsumers(index))) {
-        record.removeUnconfirmedConsumers(index);
+
+    for (int index = channel.getAttributes().getUnconfirmedConsumersCount() - 1;
+        index >= 0;
+        index--) {
+      if (filter.test(channel.getAttributes().getUnconfirmedConsumers(index))) {
+        channel.editAttributes().removeUnconfirmedConsumers(index);
       }
     }
   }

@@ -102,7 +102,7 @@ public final class EventStarts {
         execution
             .getLifecycle()
             .startInstance(definition, start.getEventIndex(), placementKey, variables);
-    instance.getAttributes().setHoldsStartLock(!placementKey.isEmpty());
+    instance.editAttributes().setHoldsStartLock(!placementKey.isEmpty());
     MainKeys mainKeys = new MainKeys(execution);
     mainKeys.registerInstance(instance, mainKeys.evaluateKey(definition, variables));
     execution.getPendingStarts().addLocalStart(channel, messageKey, instance);

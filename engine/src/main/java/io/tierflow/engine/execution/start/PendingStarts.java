@@ -100,7 +100,7 @@ public final class PendingStarts {
     for (int index = 0; index < uncountedStarts.size(); index++) {
       LocalStart start = uncountedStarts.get(index);
       if (!execution.getSubscriptionBarrier().isSettled(start.instance())) {
-        start.instance().getAttributes().setStartMessageKey(start.messageKey());
+        start.instance().editAttributes().setStartMessageKey(start.messageKey());
         addStart(start.channel(), start.messageKey());
         extendHeldAnswers(start);
       }
@@ -124,7 +124,7 @@ public final class PendingStarts {
   public void onInstanceSettled(Instance instance) {
     long messageKey = instance.getAttributes().getStartMessageKey();
     if (messageKey != 0) {
-      instance.getAttributes().clearStartMessageKey();
+      instance.editAttributes().clearStartMessageKey();
       removeStart(messageKey);
     }
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
-import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.Succession;
@@ -54,7 +53,7 @@ public final class StartLockTransitions {
     } else {
       lock.setPredecessorKey(instance.getKey());
       instance
-          .getAttributes()
+          .editAttributes()
           .getSuccessionBuilder()
           .setCorrelationKey(mailbox.getCorrelationKey())
           .setProcessId(processId);
@@ -126,9 +125,9 @@ public final class StartLockTransitions {
 
   /** Returns whether {@code instance} holds a lock, but is not yet its visible holder. */
   boolean isStarting(Instance instance) {
-    InstanceAttributes.Builder attributes = instance.getAttributes();
-    return attributes.getHoldsStartLock()
-        && (instance.isNew() || attributes.getStartMessageKey() != 0)
+
+    return instance.getAttributes().getHoldsStartLock()
+        && (instance.isNew() || instance.getAttributes().getStartMessageKey() != 0)
         && getLock(instance).isInTransition();
   }
 
@@ -191,7 +190,7 @@ public final class StartLockTransitions {
   /** A {@code holderKey} of 0 removes the lock. */
   private void finishTransition(Mailbox mailbox, StartLock lock, long holderKey) {
     if (lock.getPredecessorKey() != 0) {
-      loadPredecessor(lock).getAttributes().clearSuccession();
+      loadPredecessor(lock).editAttributes().clearSuccession();
     }
     for (String name : lock.getWaitingChannelNames()) {
       Channel channel = mailbox.getChannel(name);

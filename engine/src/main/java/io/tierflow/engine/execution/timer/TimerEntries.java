@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
-import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.RetainedTimerEntry;
 import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.schema.TimerRecord;
@@ -50,12 +49,10 @@ public final class TimerEntries {
 
   private final FlowContext execution;
   private final Instance instance;
-  private final InstanceAttributes.Builder attributes;
 
   public TimerEntries(FlowContext execution, Instance instance) {
     this.execution = execution;
     this.instance = instance;
-    this.attributes = instance.getAttributes();
   }
 
   public static TimerId createId(long ownerKey, TimerRecord timer) {
@@ -72,16 +69,16 @@ public final class TimerEntries {
 
   public void addTimer(Element owner, TimerRecord timer) {
     TimerId id = createId(owner.getKey(), timer);
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    RetainedTimerEntry retained = instance.getAttributes().getRetainedTimerEntry();
     TimerId entry = retained.getEntry();
     if (retained.hasTimer() && entry.equals(id)) {
       // The new timer's own entry replaces the retained one.
-      attributes.clearRetainedTimerEntry();
+      instance.editAttributes().clearRetainedTimerEntry();
       putEntry(retained.getTimer());
     } else if (retained.hasEntry() && !retained.hasTimer()) {
       boolean isEarlier = FIRING_ORDER.compare(entry, id) <= 0;
       if (isEarlier && coversHalfOfWait(entry, timer)) {
-        attributes.setRetainedTimerEntry(retained.toBuilder().setTimer(id));
+        instance.editAttributes().setRetainedTimerEntry(retained.toBuilder().setTimer(id));
         return;
       }
       if (isEarlier || entry.getEventIndex() == id.getEventIndex()) {
@@ -93,10 +90,10 @@ public final class TimerEntries {
 
   public void cancelTimer(Element owner, TimerRecord timer) {
     TimerId id = createId(owner.getKey(), timer);
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    RetainedTimerEntry retained = instance.getAttributes().getRetainedTimerEntry();
     if (retained.hasTimer() && retained.getTimer().equals(id)) {
       if (coversHalfOfWait(retained.getEntry(), timer)) {
-        attributes.setRetainedTimerEntry(retained.toBuilder().clearTimer());
+        instance.editAttributes().setRetainedTimerEntry(retained.toBuilder().clearTimer());
       } else {
         deleteRetainedEntry();
       }
@@ -104,10 +101,12 @@ public final class TimerEntries {
     }
     // Only a repeated cancellation indicates a loop. An entry that is never reused costs a task.
     int eventBit = 1 << (timer.getEventIndex() % Integer.SIZE);
-    boolean isRepeated = (attributes.getCancelledTimerMask() & eventBit) != 0;
-    attributes.setCancelledTimerMask(attributes.getCancelledTimerMask() | eventBit);
+    boolean isRepeated = (instance.getAttributes().getCancelledTimerMask() & eventBit) != 0;
+    instance
+        .editAttributes()
+        .setCancelledTimerMask(instance.getAttributes().getCancelledTimerMask() | eventBit);
     if (isRepeated && !retained.hasEntry() && coversHalfOfWait(id, timer)) {
-      attributes.setRetainedTimerEntry(RetainedTimerEntry.newBuilder().setEntry(id));
+      instance.editAttributes().setRetainedTimerEntry(RetainedTimerEntry.newBuilder().setEntry(id));
     } else {
       execution.getDueTasks().cancelTimer(id);
     }
@@ -115,9 +114,11 @@ public final class TimerEntries {
 
   /** Must follow the cancellation of the instance's last timer. */
   public void deleteRetainedEntry() {
-    if (attributes.hasRetainedTimerEntry()) {
-      execution.getDueTasks().cancelTimer(attributes.getRetainedTimerEntry().getEntry());
-      attributes.clearRetainedTimerEntry();
+    if (instance.getAttributes().hasRetainedTimerEntry()) {
+      execution
+          .getDueTasks()
+          .cancelTimer(instance.getAttributes().getRetainedTimerEntry().getEntry());
+      instance.editAttributes().clearRetainedTimerEntry();
     }
   }
 
@@ -201,7 +202,7 @@ public final class TimerEntries {
 
   /** Fires a due timer whose entry has not run, and deletes that entry. */
   public void fireBeforeEntry(TimerId timer) {
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    RetainedTimerEntry retained = instance.getAttributes().getRetainedTimerEntry();
     if (retained.hasTimer() && retained.getTimer().equals(timer)) {
       deleteRetainedEntry();
     } else {
@@ -221,7 +222,7 @@ public final class TimerEntries {
     }
     timers.removeIf(timer -> timer.readyMillis() > boundMillis);
     List<TimerId> entries = new ArrayList<>(timers.stream().map(DueTimer::id).toList());
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    RetainedTimerEntry retained = instance.getAttributes().getRetainedTimerEntry();
     if (retained.hasTimer() && entries.contains(retained.getTimer())) {
       entries.add(retained.getEntry());
     }
@@ -231,7 +232,7 @@ public final class TimerEntries {
   /** Also loads the first of the timers that the index does not find in their order. */
   private List<DueTimer> listDueTimers() {
     findFirstLateOwner();
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    RetainedTimerEntry retained = instance.getAttributes().getRetainedTimerEntry();
     if (retained.hasTimer() && retained.getTimer().getDueMillis() <= execution.getTimeMillis()) {
       instance.findElement(retained.getTimer().getOwnerKey());
     }
@@ -270,15 +271,17 @@ public final class TimerEntries {
 
   /** Handles a due {@code entry} that the caller has deleted. */
   public void runEntry(TimerId entry) {
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    RetainedTimerEntry retained = instance.getAttributes().getRetainedTimerEntry();
     if (!retained.hasEntry() || !retained.getEntry().equals(entry)) {
       fireTimer(entry);
     } else if (retained.hasTimer() && !retained.getTimer().equals(entry)) {
       // It stays retained, so that tryFireEarlierTimer still knows the timer.
-      attributes.setRetainedTimerEntry(retained.toBuilder().setEntry(retained.getTimer()));
+      instance
+          .editAttributes()
+          .setRetainedTimerEntry(retained.toBuilder().setEntry(retained.getTimer()));
       putEntry(retained.getTimer());
     } else {
-      attributes.clearRetainedTimerEntry();
+      instance.editAttributes().clearRetainedTimerEntry();
       if (retained.hasTimer()) {
         fireTimer(entry);
       }

@@ -35,7 +35,7 @@ public final class TimerSteps {
   /** {@code firedDueMillis} is the due time of the timer that this transaction fired, or 0. */
   public static void reportUnsettled(
       FlowContext execution, Instance instance, long firedDueMillis) {
-    InstanceAttributes.Builder attributes = instance.getAttributes();
+    InstanceAttributes.Builder attributes = instance.editAttributes();
     CaughtNames signals = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
     var events = new TimerProgress.CaughtEvents(signals, mayCatchMessages(execution, instance));
     if (firedDueMillis != 0
@@ -83,11 +83,10 @@ public final class TimerSteps {
 
   /** Ends the timer's step, if any, of an instance that has settled. */
   public static void endStep(FlowContext execution, Instance instance) {
-    InstanceAttributes.Builder attributes = instance.getAttributes();
-    if (attributes.getTimerStepDueMillis() != 0) {
+    if (instance.getAttributes().getTimerStepDueMillis() != 0) {
       execution.getTransaction().delete(execution.getDueTasks().createStepMarkerKey(instance));
+      instance.editAttributes().clearTimerStepDueMillis();
     }
-    attributes.clearTimerStepDueMillis();
   }
 
   /** Loads the marker's instance, which {@link SubscriptionBarrier} then reports. */

@@ -328,7 +328,7 @@ public final class Element {
       if (isKeyRecordPending) {
         instance.indexKey(getKey());
       }
-      instance.getAttributes().addRetiredKeys(getKey());
+      instance.editAttributes().addRetiredKeys(getKey());
     }
     isRemoved = true;
     instance.removeElement(getKey());

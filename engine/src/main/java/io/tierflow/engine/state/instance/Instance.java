@@ -8,7 +8,6 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the mailbox of its placement key if that was free at creation, and otherwise under its own key.
  * An ended instance that waits for its successor is stored under its own key, without elements.
  */
-public final class Instance implements Mailbox.InstanceEncoder {
+public final class Instance extends InstanceHeader implements Mailbox.InstanceEncoder {
   /**
    * An instance's key starts an aligned block of this many keys. A job with a key from the block
    * resolves through the instance's key record, and needs none of its own. Later jobs get their
@@ -61,13 +60,10 @@ public final class Instance implements Mailbox.InstanceEncoder {
   private final SlotRecords state;
   private final long key;
   private final RecordSection stored;
-  private final InstanceAttributes.Builder attributes;
+
   private final @Nullable Mailbox embeddingMailbox;
   private final SpillMap<Instance, Element> elements;
   private final SpillMap<Instance, Subscription> subscriptions;
-
-  /** How many of the keys that follow the current block's first have been given to jobs. */
-  private int usedBlockKeyCount;
 
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
@@ -88,32 +84,24 @@ public final class Instance implements Mailbox.InstanceEncoder {
 
   public Instance(
       SlotRecords state, long key, RecordSection stored, @Nullable Mailbox embeddingMailbox) {
+    RecordReader reader = new RecordReader(stored, key);
+    super(reader);
     this.state = state;
     this.key = key;
     this.stored = stored;
     this.embeddingMailbox = embeddingMailbox;
-    RecordReader reader = new RecordReader(stored, key);
-    this.usedBlockKeyCount = reader.readInt();
-    ByteString attributeBytes = reader.readByteString();
-    this.attributes =
-        attributeBytes.isEmpty()
-            ? InstanceAttributes.newBuilder()
-            : Records.mergeRecord(InstanceAttributes.newBuilder(), attributeBytes);
-    if (reader.getVersion() < 3 && attributes.getStoreResult()) {
-      // Versions 1 and 2 do not record whether the creation had an idempotency key.
-      attributes.setHasIdempotentResult(true);
-    }
-    Version3TimeMigration.migrateAttributes(attributes);
-    for (int index = attributes.getCompletionsCount() - 1; index >= 0; index--) {
-      if (attributes.getCompletions(index).getExpiryMillis()
+
+    for (int index = getAttributes().getCompletionsCount() - 1; index >= 0; index--) {
+      if (getAttributes().getCompletions(index).getExpiryMillis()
           <= state.getTransaction().getTimeMillis()) {
-        attributes.removeCompletions(index);
+        editAttributes().removeCompletions(index);
       }
     }
-    mayHideRemoval = attributes.getUndrainedSubscriptionCount() > 0 || attributes.hasStepQueue();
+    mayHideRemoval =
+        getAttributes().getUndrainedSubscriptionCount() > 0 || getAttributes().hasStepQueue();
     this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
     this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
-    if (reader.getVersion() < 4 && attributes.getUndrainedSubscriptionCount() > 0) {
+    if (reader.getVersion() < 4 && getAttributes().getUndrainedSubscriptionCount() > 0) {
       getDrainingKeys().migrateVersion3(getLoadedSubscriptions());
     }
   }
@@ -121,8 +109,7 @@ public final class Instance implements Mailbox.InstanceEncoder {
   /** The elements' own keys are relative to the unknown instance key, and therefore invalid. */
   public static List<StoredElement> parseInlineElements(RecordSection stored) {
     RecordReader reader = new RecordReader(stored);
-    reader.readInt();
-    reader.readSection();
+    InstanceHeader _ = new InstanceHeader(reader);
     int inlineCount = reader.readInt();
     return Stream.generate(() -> StoredElement.decode(reader)).limit(inlineCount).toList();
   }
@@ -152,7 +139,7 @@ public final class Instance implements Mailbox.InstanceEncoder {
       embedding.embedInstance(key);
       instance.indexKey(key);
     } else if (mailbox != null) {
-      instance.attributes.setIndexedPlacementKey(mailbox.getCorrelationKey());
+      instance.editAttributes().setIndexedPlacementKey(mailbox.getCorrelationKey());
       state.getTransaction().put(instance.createPlacementKey(), ByteString.EMPTY);
     }
     instance.getClock().startAt(state.getTransaction().getTimeMillis());
@@ -164,12 +151,8 @@ public final class Instance implements Mailbox.InstanceEncoder {
     return key;
   }
 
-  public InstanceAttributes.Builder getAttributes() {
-    return attributes;
-  }
-
   public InstanceClock getClock() {
-    return new InstanceClock(attributes, state.getTransaction().getTimeMillis());
+    return new InstanceClock(this, state.getTransaction().getTimeMillis());
   }
 
   /**
@@ -180,32 +163,32 @@ public final class Instance implements Mailbox.InstanceEncoder {
   public MinimumTree getLateTimers() {
     if (lateTimers == null) {
       lateTimers =
-          createTree(attributes.getLateTimers(), InstanceAttributes.LATE_TIMERS_FIELD_NUMBER);
+          createTree(getAttributes().getLateTimers(), InstanceAttributes.LATE_TIMERS_FIELD_NUMBER);
     }
     return lateTimers;
   }
 
   public boolean hasLateTimers() {
-    return lateTimers == null ? attributes.hasLateTimers() : lateTimers.getSize() > 0;
+    return lateTimers == null ? getAttributes().hasLateTimers() : lateTimers.getSize() > 0;
   }
 
   public BufferedBounds getBufferedBounds() {
     if (bufferedBounds == null) {
       MinimumTree tree =
           createTree(
-              attributes.getBufferedBounds(), InstanceAttributes.BUFFERED_BOUNDS_FIELD_NUMBER);
-      bufferedBounds = new BufferedBounds(attributes, tree);
+              getAttributes().getBufferedBounds(), InstanceAttributes.BUFFERED_BOUNDS_FIELD_NUMBER);
+      bufferedBounds = new BufferedBounds(editAttributes(), tree);
     }
     return bufferedBounds;
   }
 
   public boolean mayHaveBufferedBounds() {
-    return bufferedBounds != null || attributes.hasBufferedBounds();
+    return bufferedBounds != null || getAttributes().hasBufferedBounds();
   }
 
   public DrainingKeys getDrainingKeys() {
     if (drainingKeys == null) {
-      drainingKeys = new DrainingKeys(state, key, attributes);
+      drainingKeys = new DrainingKeys(state, key, editAttributes());
     }
     return drainingKeys;
   }
@@ -217,7 +200,7 @@ public final class Instance implements Mailbox.InstanceEncoder {
   /** Returns the correlation key that placed the instance, or the empty string. */
   public String getPlacementKey() {
     return embeddingMailbox == null
-        ? attributes.getIndexedPlacementKey()
+        ? getAttributes().getIndexedPlacementKey()
         : embeddingMailbox.getCorrelationKey();
   }
 
@@ -225,15 +208,15 @@ public final class Instance implements Mailbox.InstanceEncoder {
     long blockStart = getBlockStart(publicKey);
     return blockStart == key
         || (blockStart != 0
-            && (blockStart == attributes.getJobKeyBlock()
-                || blockStart == attributes.getPreviousJobKeyBlock()));
+            && (blockStart == getAttributes().getJobKeyBlock()
+                || blockStart == getAttributes().getPreviousJobKeyBlock()));
   }
 
   /** Returns whether the job keys are used up, and {@link #startKeyBlock} is possible. */
   public boolean needsKeyBlock() {
     return isKeyBlockUsedUp()
         && areAllElementsLoaded()
-        && (attributes.getPreviousJobKeyBlock() == 0 || !mayHideRemoval);
+        && (getAttributes().getPreviousJobKeyBlock() == 0 || !mayHideRemoval);
   }
 
   /** The old cluster may have given the rest of a restored block to jobs that the backup lacks. */
@@ -243,19 +226,19 @@ public final class Instance implements Mailbox.InstanceEncoder {
   }
 
   private long getJobKeyBlock() {
-    return attributes.getJobKeyBlock() == 0 ? key : attributes.getJobKeyBlock();
+    return getAttributes().getJobKeyBlock() == 0 ? key : getAttributes().getJobKeyBlock();
   }
 
   /** The keys of the previous block no longer resolve, except for those of its stored elements. */
   public void startKeyBlock() {
-    long releasedBlock = attributes.getPreviousJobKeyBlock();
-    attributes
-        .setPreviousJobKeyBlock(attributes.getJobKeyBlock())
+    long releasedBlock = getAttributes().getPreviousJobKeyBlock();
+    editAttributes()
+        .setPreviousJobKeyBlock(getAttributes().getJobKeyBlock())
         .setJobKeyBlock(generateInstanceKey(state.getTransaction()));
     usedBlockKeyCount = 0;
     // The block that is now the previous one may have lost a job in this transaction.
     mayHideRemoval = true;
-    indexKey(attributes.getJobKeyBlock());
+    indexKey(getAttributes().getJobKeyBlock());
     if (releasedBlock != 0) {
       state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(releasedBlock));
       for (Element element : elements.getLoadedEntries()) {
@@ -309,7 +292,7 @@ public final class Instance implements Mailbox.InstanceEncoder {
   }
 
   private boolean mayHaveUnloadedTimers(long millis) {
-    return !areAllElementsLoaded() && attributes.getTimerBoundMillis() <= millis;
+    return !areAllElementsLoaded() && getAttributes().getTimerBoundMillis() <= millis;
   }
 
   public boolean areAllElementsLoaded() {
@@ -350,14 +333,14 @@ public final class Instance implements Mailbox.InstanceEncoder {
    * that a command for one waits instead of showing the removal.
    */
   public void saveRetiredKeys(boolean isSettled) {
-    if (!isSettled) {
+    if (!isSettled && !retiredIncidentKeys.isEmpty()) {
       retiredIncidentKeys.forEach(this::indexKey);
-      attributes.addAllRetiredKeys(retiredIncidentKeys);
-    } else if (attributes.getRetiredKeysCount() > 0) {
-      for (long retiredKey : attributes.getRetiredKeysList()) {
+      editAttributes().addAllRetiredKeys(retiredIncidentKeys);
+    } else if (isSettled && getAttributes().getRetiredKeysCount() > 0) {
+      for (long retiredKey : getAttributes().getRetiredKeysList()) {
         state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(retiredKey));
       }
-      attributes.clearRetiredKeys();
+      editAttributes().clearRetiredKeys();
     }
   }
 
@@ -424,20 +407,20 @@ public final class Instance implements Mailbox.InstanceEncoder {
   void removeElement(long elementKey) {
     elements.removeEntry(elementKey);
     if (elementKey != key) {
-      mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
+      mayHideRemoval |= getBlockStart(elementKey) == getAttributes().getPreviousJobKeyBlock();
       return;
     }
     hasEnded = true;
-    if (attributes.getJobKeyBlock() != 0) {
-      attributes.addRetiredKeys(attributes.getJobKeyBlock());
+    if (getAttributes().getJobKeyBlock() != 0) {
+      editAttributes().addRetiredKeys(getAttributes().getJobKeyBlock());
     }
-    if (attributes.getPreviousJobKeyBlock() != 0) {
-      attributes.addRetiredKeys(attributes.getPreviousJobKeyBlock());
+    if (getAttributes().getPreviousJobKeyBlock() != 0) {
+      editAttributes().addRetiredKeys(getAttributes().getPreviousJobKeyBlock());
     }
     state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
     if (embeddingMailbox != null) {
       embeddingMailbox.embedInstance(0);
-    } else if (!attributes.getIndexedPlacementKey().isEmpty()) {
+    } else if (!getAttributes().getIndexedPlacementKey().isEmpty()) {
       state.getTransaction().delete(createPlacementKey());
     }
   }
@@ -452,7 +435,7 @@ public final class Instance implements Mailbox.InstanceEncoder {
     boolean hadEnded = getElementCount() == 0;
     updateTimerBound();
     saveTrees();
-    if (drainingKeys != null || attributes.getDrainingKeysCount() > 0) {
+    if (drainingKeys != null || getAttributes().getDrainingKeysCount() > 0) {
       getDrainingKeys().saveEntries();
     }
     if (embeddingMailbox != null && !hasEnded && !hadEnded) {
@@ -465,10 +448,10 @@ public final class Instance implements Mailbox.InstanceEncoder {
     encodeInstance(writer);
     RecordSection updated = writer.toSection();
     if (hasEnded) {
-      if (attributes.hasSuccession()) {
+      if (getAttributes().hasSuccession()) {
         putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
       }
-    } else if (hadEnded && !attributes.hasSuccession()) {
+    } else if (hadEnded && !getAttributes().hasSuccession()) {
       state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
 
     } else if (!updated.hasSameBytes(stored)) {
@@ -479,24 +462,26 @@ public final class Instance implements Mailbox.InstanceEncoder {
   /** Also writes the records of the spilled elements and of the variables. */
   @Override
   public void encodeInstance(RecordWriter writer) {
-    writer.writeLong(usedBlockKeyCount);
-    writer.writeMessage(attributes.build());
+    encodeHeader(writer);
     elements.saveEntries(writer);
     subscriptions.saveEntries(writer);
   }
 
   private void updateTimerBound() {
     if (!elements.maySpill()) {
-      attributes.clearTimerBoundMillis();
+      if (getAttributes().getTimerBoundMillis() != 0) {
+        editAttributes().clearTimerBoundMillis();
+      }
       return;
     }
-    long boundMillis = areAllElementsLoaded() ? Long.MAX_VALUE : attributes.getTimerBoundMillis();
+    long boundMillis =
+        areAllElementsLoaded() ? Long.MAX_VALUE : getAttributes().getTimerBoundMillis();
     for (Element element : elements.getLoadedEntries()) {
       for (TimerRecord timer : element.getDetails().getTimersList()) {
         boundMillis = Math.min(boundMillis, timer.getDueMillis());
       }
     }
-    attributes.setTimerBoundMillis(boundMillis);
+    editAttributes().setTimerBoundMillis(boundMillis);
   }
 
   private MinimumTree createTree(TreeNode root, int treeId) {
@@ -514,9 +499,9 @@ public final class Instance implements Mailbox.InstanceEncoder {
 
   private void saveTrees() {
     if (lateTimers != null) {
-      attributes.setLateTimers(lateTimers.saveNodes());
+      editAttributes().setLateTimers(lateTimers.saveNodes());
       if (lateTimers.getSize() == 0) {
-        attributes.clearLateTimers();
+        editAttributes().clearLateTimers();
       }
     }
     if (bufferedBounds != null) {
@@ -526,7 +511,8 @@ public final class Instance implements Mailbox.InstanceEncoder {
 
   private void countUndrained(Subscription subscription, int delta) {
     if (!subscription.isDrained) {
-      attributes.setUndrainedSubscriptionCount(attributes.getUndrainedSubscriptionCount() + delta);
+      editAttributes()
+          .setUndrainedSubscriptionCount(getAttributes().getUndrainedSubscriptionCount() + delta);
       if (delta < 0 && mayHaveBufferedBounds()) {
         getBufferedBounds().removeBound(subscription);
       }
@@ -548,7 +534,7 @@ public final class Instance implements Mailbox.InstanceEncoder {
   private ByteString createPlacementKey() {
     return state
         .startKey(RecordKind.PLACED_INSTANCE)
-        .addString(attributes.getIndexedPlacementKey())
+        .addString(getAttributes().getIndexedPlacementKey())
         .addLong(key)
         .build();
   }

@@ -1,7 +1,6 @@
 package io.tierflow.engine.state.instance;
 
 import io.tierflow.engine.schema.FiredEvent;
-import io.tierflow.engine.schema.InstanceAttributes;
 
 /**
  * The logical time of an instance: the latest event time among the inputs that it has applied. Each
@@ -10,41 +9,47 @@ import io.tierflow.engine.schema.InstanceAttributes;
  * All are slot times. See journal/instance-clock.md.
  */
 public final class InstanceClock {
-  private final InstanceAttributes.Builder attributes;
+  private final Instance instance;
   private final long nowMillis;
 
-  InstanceClock(InstanceAttributes.Builder attributes, long nowMillis) {
-    this.attributes = attributes;
+  InstanceClock(Instance instance, long nowMillis) {
+    this.instance = instance;
     this.nowMillis = nowMillis;
   }
 
   /** An instance of record version 3 or earlier has the transaction's time until its next input. */
   public long getMillis() {
-    return attributes.getLogicalMillis() == 0 ? nowMillis : attributes.getLogicalMillis();
+    return instance.logicalMillis == 0 ? nowMillis : instance.logicalMillis;
   }
 
   /** Sets the time of a new instance, before its first step. */
   public void startAt(long eventMillis) {
-    attributes.setLogicalMillis(Math.min(eventMillis, nowMillis));
+    instance.logicalMillis = Math.min(eventMillis, nowMillis);
   }
 
   /** Must precede the steps of each input that changes the instance. */
   public void advanceTo(long eventMillis) {
     long millis = Math.min(eventMillis, nowMillis);
-    if (millis > attributes.getLogicalMillis()) {
-      attributes.setLogicalMillis(millis).clearFiredEvents();
+    if (millis > instance.logicalMillis) {
+      instance.logicalMillis = millis;
+      if (instance.getAttributes().getFiredEventsCount() > 0) {
+        instance.editAttributes().clearFiredEvents();
+      }
     }
   }
 
   /** Notes that an event without a time of its own has occurred at the present logical time. */
   public void recordFiring(Element owner, int eventIndex) {
     if (!hasFired(owner, eventIndex)) {
-      attributes.addFiredEvents(createFiredEvent(owner, eventIndex));
+      instance.editAttributes().addFiredEvents(createFiredEvent(owner, eventIndex));
     }
   }
 
   public boolean hasFired(Element owner, int eventIndex) {
-    return attributes.getFiredEventsList().contains(createFiredEvent(owner, eventIndex));
+    return instance
+        .getAttributes()
+        .getFiredEventsList()
+        .contains(createFiredEvent(owner, eventIndex));
   }
 
   private static FiredEvent createFiredEvent(Element owner, int eventIndex) {

@@ -1,12 +1,13 @@
 package io.tierflow.engine.state.message;
 
-import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.ChannelAttributes;
+import io.tierflow.engine.schema.ChannelAttributesOrBuilder;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
@@ -37,7 +38,7 @@ public final class Channel {
   private final SlotRecords state;
   private final Mailbox mailbox;
   private final String name;
-  private final ChannelAttributes.Builder attributes;
+  private final RecordSection storedAttributes;
   private final MessageLog log;
   private final RangePages rangePages;
   private final SubscriberGroups groups;
@@ -49,6 +50,12 @@ public final class Channel {
   /** The stored record has version 1 or 2. */
   private final boolean isUpgraded;
 
+  /** A builder once they may differ from {@link #storedAttributes}. */
+  private ChannelAttributesOrBuilder attributes;
+
+  private long firstHeldPosition;
+  private long unconsumedPosition;
+
   /** {@link #completeUpgrade} has run in this transaction. */
   private boolean isUpgradeComplete;
 
@@ -58,21 +65,24 @@ public final class Channel {
     this.mailbox = mailbox;
     this.name = name;
     this.rangePages = new RangePages(state, mailbox);
-    ByteString attributeBytes = reader.readByteString();
+    this.storedAttributes = reader.readSection();
     this.attributes =
-        attributeBytes.isEmpty()
-            ? ChannelAttributes.newBuilder()
-            : Records.mergeRecord(ChannelAttributes.newBuilder(), attributeBytes);
-    if (attributes.getLegacyUnansweredStartsCount() > 0) {
-      getUnansweredMessages().migrateVersion3();
+        storedAttributes.isEmpty()
+            ? ChannelAttributes.getDefaultInstance()
+            : Records.parseRecord(ChannelAttributes.parser(), storedAttributes.asByteString());
+    if (reader.getVersion() >= 4) {
+      this.firstHeldPosition = reader.readLong();
+      this.unconsumedPosition = reader.readLong();
+    } else {
+      upgradeAttributes();
     }
     this.groups = new SubscriberGroups(state, this, reader);
 
     this.subscribers = new SpillMap<>(state, mailbox, SUBSCRIBERS, reader);
     this.log = new MessageLog(state, this, reader);
     if (reader.getVersion() < 2 && !log.isEmpty()) {
-      attributes.setEarlyAcknowledgedEnd(log.getEndPosition());
-      attributes.setUnconsumedPosition(findUnconsumedPosition());
+      editAttributes().setEarlyAcknowledgedEnd(log.getEndPosition());
+      unconsumedPosition = findUnconsumedPosition();
     }
     this.storedRetainedPosition = groups.isPaged() ? getRetainedPosition() : 0;
   }
@@ -96,8 +106,35 @@ public final class Channel {
         .build();
   }
 
-  public ChannelAttributes.Builder getAttributes() {
+  /** Returns the attributes for reading. The result may not reflect later edits. */
+  public ChannelAttributesOrBuilder getAttributes() {
     return attributes;
+  }
+
+  /** Makes the transaction serialize the attributes, which an ordinary message must not need. */
+  public ChannelAttributes.Builder editAttributes() {
+    if (attributes instanceof ChannelAttributes unchanged) {
+      attributes = unchanged.toBuilder();
+    }
+    return (ChannelAttributes.Builder) attributes;
+  }
+
+  /** Returns from where the publications are unanswered, so their TTLs have not begun, or 0. */
+  public long getFirstHeldPosition() {
+    return firstHeldPosition;
+  }
+
+  public void setFirstHeldPosition(long position) {
+    firstHeldPosition = position;
+  }
+
+  /** Returns from where the messages are neither consumed nor counted as expired, or 0. */
+  public long getUnconsumedPosition() {
+    return unconsumedPosition;
+  }
+
+  public void setUnconsumedPosition(long position) {
+    unconsumedPosition = position;
   }
 
   /** Returns whether this transaction has begun a repair, which needs a task. */
@@ -110,7 +147,7 @@ public final class Channel {
   }
 
   public UnansweredMessages getUnansweredMessages() {
-    return new UnansweredMessages(state, attributes);
+    return new UnansweredMessages(state, this);
   }
 
   /** Does the part of an upgrade that reads other records. Must precede any change. */
@@ -120,7 +157,7 @@ public final class Channel {
     }
     isUpgradeComplete = true;
     if (isUpgraded && groups.getFirstLivePosition() < log.getEndPosition()) {
-      attributes.setFirstHeldPosition(groups.getFirstLivePosition());
+      firstHeldPosition = groups.getFirstLivePosition();
     }
     if (attributes.getRepairPosition() != 0) {
       getHiddenPages().revealUnpassedPages();
@@ -254,13 +291,7 @@ public final class Channel {
       groups.loadAndCount();
     }
     long firstPosition = log.getFirstPosition();
-    if (log.isEmpty() || attributes.getEarlyAcknowledgedEnd() <= firstPosition) {
-      attributes.clearEarlyAcknowledgedEnd();
-    }
-    if (attributes.getRepairPosition() == 0
-        && attributes.getLargePageEnd() <= firstPosition >>> MessageLog.PAGE_BITS) {
-      attributes.clearLargePageEnd();
-    }
+    clearPassedBounds(firstPosition);
     for (int index = groups.getLoadedCount() - 1; index >= 0; index--) {
       SubscriberGroup group = groups.getLoaded(index);
       if (!group.hasSubscribers()
@@ -289,10 +320,44 @@ public final class Channel {
 
   void saveChannel(RecordWriter writer) {
     writer.writeString(name);
-    writer.writeMessage(attributes.build());
+    if (writer.getVersion() < 4) {
+      editAttributes()
+          .setFirstHeldPosition(firstHeldPosition)
+          .setUnconsumedPosition(unconsumedPosition);
+    }
+    if (attributes instanceof ChannelAttributes.Builder edited) {
+      writer.writeMessage(edited.build());
+    } else {
+      writer.writeSection(storedAttributes);
+    }
+    if (writer.getVersion() >= 4) {
+      writer.writeLong(firstHeldPosition);
+      writer.writeLong(unconsumedPosition);
+    }
     groups.saveGroups(writer);
     subscribers.saveEntries(writer);
     log.saveLog(writer);
+  }
+
+  /** Drops the bounds of older releases' messages once none of those is left. */
+  private void clearPassedBounds(long firstPosition) {
+    if (attributes.getEarlyAcknowledgedEnd() != 0
+        && (log.isEmpty() || attributes.getEarlyAcknowledgedEnd() <= firstPosition)) {
+      editAttributes().clearEarlyAcknowledgedEnd();
+    }
+    if (attributes.getLargePageEnd() != 0
+        && attributes.getRepairPosition() == 0
+        && attributes.getLargePageEnd() <= firstPosition >>> MessageLog.PAGE_BITS) {
+      editAttributes().clearLargePageEnd();
+    }
+  }
+
+  /** Takes the fields out of the attributes that are no longer stored there. */
+  private void upgradeAttributes() {
+    firstHeldPosition = attributes.getFirstHeldPosition();
+    unconsumedPosition = attributes.getUnconsumedPosition();
+    editAttributes().clearFirstHeldPosition().clearUnconsumedPosition();
+    getUnansweredMessages().migrateVersion3();
   }
 
   /** Derives the attribute that a record of version 1 lacks. */

@@ -21,7 +21,7 @@ public final class HiddenPages {
     this.state = state;
     this.channel = channel;
     log = channel.getLog();
-    attributes = channel.getAttributes();
+    attributes = channel.editAttributes();
   }
 
   /**

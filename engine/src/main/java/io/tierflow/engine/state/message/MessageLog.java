@@ -99,7 +99,7 @@ public final class MessageLog {
 
   MessageLog(SlotRecords state, Channel channel, RecordReader reader) {
     this.state = state;
-    this.runs = new PageRuns(channel.getAttributes());
+    this.runs = new PageRuns(channel);
     this.channel = channel;
     this.dedupRecords = new DedupRecords(state.getTransaction(), channel);
     this.pages = new MessagePages(state, channel, restarts);
@@ -179,8 +179,8 @@ public final class MessageLog {
   public void appendMessage(long key, BufferedMessage message) {
     message.key = key;
     message.position = endPosition++;
-    if (!channel.isSignal() && channel.getAttributes().getFirstHeldPosition() == 0) {
-      channel.getAttributes().setFirstHeldPosition(message.position);
+    if (!channel.isSignal() && channel.getFirstHeldPosition() == 0) {
+      channel.setFirstHeldPosition(message.position);
     }
     tail.add(message);
   }
@@ -489,11 +489,11 @@ public final class MessageLog {
 
   /** A hidden tail stays hidden, as an indexed page, so that new messages are visible at once. */
   private void upgradePages() {
-    channel.getAttributes().setLargePageEnd(getTailPage());
+    channel.editAttributes().setLargePageEnd(getTailPage());
     if (!hasIndexedPages() || channel.isSignal()) {
       return;
     }
-    channel.getAttributes().setRepairPosition(FIRST_POSITION);
+    channel.editAttributes().setRepairPosition(FIRST_POSITION);
     if (firstIndexedPage > getTailPage() && !tail.isEmpty()) {
       hiddenTail = List.copyOf(tail);
       pages.addUnwrittenPage(getTailPage(), hiddenTail);

@@ -1,6 +1,5 @@
 package io.tierflow.engine.state.message;
 
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PageRun;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -17,18 +16,18 @@ final class PageRuns {
   /** Bounds the lookups of a publish. */
   private static final int MAX_RUN_COUNT = 3;
 
-  private final ChannelAttributes.Builder attributes;
+  private final Channel channel;
 
-  PageRuns(ChannelAttributes.Builder attributes) {
-    this.attributes = attributes;
+  PageRuns(Channel channel) {
+    this.channel = channel;
   }
 
   boolean isEmpty() {
-    return attributes.getPageRunsCount() == 0;
+    return channel.getAttributes().getPageRunsCount() == 0;
   }
 
   List<PageRun> getRuns() {
-    return attributes.getPageRunsList();
+    return channel.getAttributes().getPageRunsList();
   }
 
   static long getPageCount(PageRun run) {
@@ -58,12 +57,12 @@ final class PageRuns {
             .setEndPage(page + 1)
             .setPurgeTimeMillis(Math.max(last.getPurgeTimeMillis(), purgeTimeMillis))
             .build();
-    attributes.setPageRuns(attributes.getPageRunsCount() - 1, extended);
+    channel.editAttributes().setPageRuns(channel.getAttributes().getPageRunsCount() - 1, extended);
     return extended;
   }
 
   boolean hasCapacity() {
-    return attributes.getPageRunsCount() < MAX_RUN_COUNT;
+    return channel.getAttributes().getPageRunsCount() < MAX_RUN_COUNT;
   }
 
   PageRun startRun(long id, long page, long purgeTimeMillis, long nowMillis) {
@@ -75,35 +74,38 @@ final class PageRuns {
             .setPurgeTimeMillis(purgeTimeMillis)
             .setMaxPurgeTimeMillis(doubleRetention(purgeTimeMillis, nowMillis))
             .build();
-    attributes.addPageRuns(run);
+    channel.editAttributes().addPageRuns(run);
     return run;
   }
 
   PageRun getRun(long id) {
-    return attributes.getPageRuns(getIndex(id));
+    return channel.getAttributes().getPageRuns(getIndex(id));
   }
 
   /** Removes the run's pages before {@code firstPage}, and the run if none remains. */
   void removePagesBefore(long id, long firstPage) {
     int index = getIndex(id);
-    PageRun run = attributes.getPageRuns(index);
+    PageRun run = channel.getAttributes().getPageRuns(index);
     if (firstPage == run.getEndPage()) {
-      attributes.removePageRuns(index);
+      channel.editAttributes().removePageRuns(index);
     } else {
       // A page that joined now would delay the expiry of the remaining ones.
-      attributes.setPageRuns(
-          index, run.toBuilder().setFirstPage(firstPage).clearMaxPurgeTimeMillis());
+      channel
+          .editAttributes()
+          .setPageRuns(index, run.toBuilder().setFirstPage(firstPage).clearMaxPurgeTimeMillis());
     }
   }
 
   /** Updates the purge time of each run with a page from {@code firstPage} to {@code lastPage}. */
   void postponePurge(long firstPage, long lastPage, LongUnaryOperator update) {
-    for (int index = 0; index < attributes.getPageRunsCount(); index++) {
-      PageRun run = attributes.getPageRuns(index);
+    for (int index = 0; index < channel.getAttributes().getPageRunsCount(); index++) {
+      PageRun run = channel.getAttributes().getPageRuns(index);
       if (run.getEndPage() > firstPage && run.getFirstPage() <= lastPage) {
-        attributes.setPageRuns(
-            index,
-            run.toBuilder().setPurgeTimeMillis(update.applyAsLong(run.getPurgeTimeMillis())));
+        channel
+            .editAttributes()
+            .setPageRuns(
+                index,
+                run.toBuilder().setPurgeTimeMillis(update.applyAsLong(run.getPurgeTimeMillis())));
       }
     }
   }
@@ -119,8 +121,8 @@ final class PageRuns {
 
   /** Returns the first page of any run at or after {@code minPage}, or {@link Long#MAX_VALUE}. */
   long findPage(long minPage) {
-    for (int index = 0; index < attributes.getPageRunsCount(); index++) {
-      PageRun run = attributes.getPageRuns(index);
+    for (int index = 0; index < channel.getAttributes().getPageRunsCount(); index++) {
+      PageRun run = channel.getAttributes().getPageRuns(index);
       if (run.getEndPage() > minPage) {
         return Math.max(minPage, run.getFirstPage());
       }
@@ -130,7 +132,7 @@ final class PageRuns {
 
   private int getIndex(long id) {
     int index = 0;
-    while (attributes.getPageRuns(index).getId() != id) {
+    while (channel.getAttributes().getPageRuns(index).getId() != id) {
       index++;
     }
     return index;

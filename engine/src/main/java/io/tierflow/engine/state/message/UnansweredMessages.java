@@ -1,7 +1,6 @@
 package io.tierflow.engine.state.message;
 
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.LegacyTime;
 import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.schema.StartGeneration;
@@ -21,11 +20,11 @@ public final class UnansweredMessages {
   private static final int MAX_GENERATION_COUNT = 2;
 
   private final SlotRecords state;
-  private final ChannelAttributes.Builder attributes;
+  private final Channel channel;
 
-  UnansweredMessages(SlotRecords state, ChannelAttributes.Builder attributes) {
+  UnansweredMessages(SlotRecords state, Channel channel) {
     this.state = state;
-    this.attributes = attributes;
+    this.channel = channel;
   }
 
   public boolean isHeld(BufferedMessage message) {
@@ -52,12 +51,12 @@ public final class UnansweredMessages {
   public long addStart(BufferedMessage message) {
     long position = message.getPosition();
     long publishMillis = message.getPublishTimeMillis();
-    int count = attributes.getUnansweredStartsCount();
+    int count = channel.getAttributes().getUnansweredStartsCount();
     int index = count >= MAX_GENERATION_COUNT ? count - 1 : findIndex(position);
     StartGeneration.Builder generation =
         index < 0
             ? addGeneration(position, publishMillis)
-            : attributes.getUnansweredStartsBuilder(index);
+            : channel.editAttributes().getUnansweredStartsBuilder(index);
     return generation
         .setMessageCount(generation.getMessageCount() + 1)
         .setFirstPosition(Math.min(generation.getFirstPosition(), position))
@@ -73,9 +72,9 @@ public final class UnansweredMessages {
       // Record version 3 counted at most 64 messages.
       return;
     }
-    StartGeneration.Builder generation = attributes.getUnansweredStartsBuilder(index);
+    StartGeneration.Builder generation = channel.editAttributes().getUnansweredStartsBuilder(index);
     if (generation.setMessageCount(generation.getMessageCount() - 1).getMessageCount() == 0) {
-      attributes.removeUnansweredStarts(index);
+      channel.editAttributes().removeUnansweredStarts(index);
     }
   }
 
@@ -103,14 +102,14 @@ public final class UnansweredMessages {
 
   /** Gives each message that a record of version 3 names a generation of its own. */
   void migrateVersion3() {
-    attributes.getLegacyUnansweredStartsList().stream()
+    channel.getAttributes().getLegacyUnansweredStartsList().stream()
         .sorted(Comparator.comparingLong(LegacyTime::getId))
         .forEach(start -> addGeneration(start.getId(), start.getMillis()).setMessageCount(1));
-    attributes.clearLegacyUnansweredStarts();
+    channel.editAttributes().clearLegacyUnansweredStarts();
   }
 
   private boolean isHeldAsLive(long position) {
-    return attributes.getFirstHeldPosition() != 0 && attributes.getFirstHeldPosition() <= position;
+    return channel.getFirstHeldPosition() != 0 && channel.getFirstHeldPosition() <= position;
   }
 
   /** Returns the earliest expiry that {@code message} has if it is held. */
@@ -120,7 +119,8 @@ public final class UnansweredMessages {
   }
 
   private StartGeneration.Builder addGeneration(long position, long publishMillis) {
-    return attributes
+    return channel
+        .editAttributes()
         .addUnansweredStartsBuilder()
         .setId(position)
         .setFirstPosition(position)
@@ -128,8 +128,9 @@ public final class UnansweredMessages {
   }
 
   private int findIndex(long generationId) {
-    int index = attributes.getUnansweredStartsCount() - 1;
-    while (index >= 0 && attributes.getUnansweredStartsOrBuilder(index).getId() != generationId) {
+    int index = channel.getAttributes().getUnansweredStartsCount() - 1;
+    while (index >= 0
+        && channel.getAttributes().getUnansweredStartsOrBuilder(index).getId() != generationId) {
       index--;
     }
     return index;
@@ -137,8 +138,10 @@ public final class UnansweredMessages {
 
   private long findMinimum(ToLongFunction<StartGeneration> getValue) {
     long minimum = Long.MAX_VALUE;
-    for (int index = 0; index < attributes.getUnansweredStartsCount(); index++) {
-      minimum = Math.min(minimum, getValue.applyAsLong(attributes.getUnansweredStarts(index)));
+    for (int index = 0; index < channel.getAttributes().getUnansweredStartsCount(); index++) {
+      minimum =
+          Math.min(
+              minimum, getValue.applyAsLong(channel.getAttributes().getUnansweredStarts(index)));
     }
     return minimum;
   }

@@ -1,0 +1,90 @@
+package io.tierflow.engine.state.instance;
+
+import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.RecordWriter;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
+
+/** The fields of an {@link Instance} that precede its elements, and their encoding. */
+public class InstanceHeader {
+  private final RecordSection storedAttributes;
+
+  /** A builder once they may differ from {@link #storedAttributes}. */
+  private InstanceAttributesOrBuilder attributes;
+
+  /** See {@link InstanceClock}. */
+  long logicalMillis;
+
+  private int historyLevel;
+
+  /** How many of the keys that follow the current block's first have been given to jobs. */
+  int usedBlockKeyCount;
+
+  InstanceHeader(RecordReader reader) {
+    this.usedBlockKeyCount = reader.readInt();
+    this.storedAttributes = reader.readSection();
+    this.attributes =
+        storedAttributes.isEmpty()
+            ? InstanceAttributes.getDefaultInstance()
+            : Records.parseRecord(InstanceAttributes.parser(), storedAttributes.asByteString());
+    if (reader.getVersion() >= 4) {
+      this.logicalMillis = reader.readLong();
+      this.historyLevel = reader.readInt();
+    } else {
+      upgradeAttributes(reader.getVersion());
+    }
+  }
+
+  /** Returns the attributes for reading. The result may not reflect later edits. */
+  public final InstanceAttributesOrBuilder getAttributes() {
+    return attributes;
+  }
+
+  /** Makes the transaction serialize the attributes, which an ordinary message must not need. */
+  public final InstanceAttributes.Builder editAttributes() {
+    if (attributes instanceof InstanceAttributes unchanged) {
+      attributes = unchanged.toBuilder();
+    }
+    return (InstanceAttributes.Builder) attributes;
+  }
+
+  /** Returns the number of a history level, which is 0 until the instance's first snapshot. */
+  public final int getHistoryLevel() {
+    return historyLevel;
+  }
+
+  public final void setHistoryLevel(int level) {
+    historyLevel = level;
+  }
+
+  final void encodeHeader(RecordWriter writer) {
+    writer.writeLong(usedBlockKeyCount);
+    if (writer.getVersion() < 4) {
+      editAttributes().setLogicalMillis(logicalMillis).setHistoryLevel(historyLevel);
+    }
+    if (attributes instanceof InstanceAttributes.Builder edited) {
+      writer.writeMessage(edited.build());
+    } else {
+      writer.writeSection(storedAttributes);
+    }
+    if (writer.getVersion() >= 4) {
+      writer.writeLong(logicalMillis);
+      writer.writeLong(historyLevel);
+    }
+  }
+
+  /** Takes the fields out of the attributes that are no longer stored there. */
+  private void upgradeAttributes(int version) {
+    InstanceAttributes.Builder upgraded = editAttributes();
+    if (version < 3 && upgraded.getStoreResult()) {
+      // Versions 1 and 2 do not record whether the creation had an idempotency key.
+      upgraded.setHasIdempotentResult(true);
+    }
+    Version3TimeMigration.migrateAttributes(upgraded);
+    logicalMillis = upgraded.getLogicalMillis();
+    historyLevel = upgraded.getHistoryLevel();
+    upgraded.clearLogicalMillis().clearHistoryLevel();
+  }
+}
