@@ -27,6 +27,12 @@ final class RecordingOptions {
   double racesPerSecond = 15;
 
   @Option(
+      names = "--task-rate",
+      description =
+          "Cases per second with a decision, a form and a user task. Default: ${DEFAULT-VALUE}.")
+  double tasksPerSecond = 2;
+
+  @Option(
       names = "--workers",
       description = "Workers, each with its own connection. Default: ${DEFAULT-VALUE}.")
   int workerCount = 20;
@@ -46,22 +52,26 @@ final class RecordingOptions {
       description = "Time for all instances to end after the load. Default: ${DEFAULT-VALUE}.")
   Duration drainTimeout = Duration.ZERO;
 
-  Recorder startRecorder(List<String> addresses, List<String> duplicateAddresses)
-      throws IOException {
+  RecorderSettings createSettings(List<String> addresses, List<String> duplicateAddresses) {
     if (messagesPerSecond <= 0 || racesPerSecond <= 0 || workerCount < 1) {
       throw new IllegalArgumentException("--rate, --race-rate and --workers must be positive");
     }
+    return new RecorderSettings(
+        addresses,
+        duplicateAddresses,
+        messagesPerSecond,
+        racesPerSecond,
+        tasksPerSecond,
+        workerCount,
+        jobTimeout,
+        drainTimeout);
+  }
+
+  Recorder startRecorder(List<String> addresses, List<String> duplicateAddresses)
+      throws IOException {
     Recorder recorder =
         new Recorder(
-            new RecorderSettings(
-                addresses,
-                duplicateAddresses,
-                messagesPerSecond,
-                racesPerSecond,
-                workerCount,
-                jobTimeout,
-                drainTimeout),
-            new HistoryFiles(outputDirectory));
+            createSettings(addresses, duplicateAddresses), new HistoryFiles(outputDirectory));
     recorder.deployModels();
     recorder.startLoad();
     return recorder;

@@ -9,7 +9,8 @@ record DeploymentChecks(CaseHistory history, Report report) {
     for (Event attempt : history.getEvents()) {
       if (RejectionChecks.isRejection(attempt)) {
         report.addCheck(Promise.DEPLOYMENT, false, "rejected", attempt);
-      } else if (CaseHistory.isAcknowledged(attempt)) {
+      } else if (CaseHistory.isAcknowledged(attempt)
+          && attempt.getKind() != Kind.DEPLOY_RESOURCES) {
         // Each deployment has new content, so it must get a new version.
         long minVersion =
             findLatestVersion(attempt.getStartMicros())

@@ -8,6 +8,7 @@ import io.tierflow.audit.history.StatusSample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Checks a history from its files alone. */
@@ -32,6 +33,8 @@ public final class HistoryChecker {
         .forEach(failure -> total.addCheck(Promise.RECOVERY, false, () -> failure));
     total.getTally(Promise.RECOVERY).checkCount = faultCount;
 
+    RecordComparison comparison = new RecordComparison(files, total);
+
     // Each thread holds one shard in memory.
     int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
     IntStream.range(0, threadCount)
@@ -39,8 +42,8 @@ public final class HistoryChecker {
         .forEach(firstShard -> {
           Report report = Report.createEmpty();
           for (int shard = firstShard; shard < HistoryFiles.SHARD_COUNT; shard += threadCount) {
-            files
-                .readShard(shard)
+            Map<Integer, List<Event>> cases = files.readShard(shard);
+            cases
                 .values()
                 .forEach(events ->
                     checkCase(
@@ -49,9 +52,11 @@ public final class HistoryChecker {
                         report,
                         manifest.jobTimeoutMillis(),
                         clockTolerance.toMillis()));
+            comparison.compareShard(shard, cases, report);
           }
           total.addReport(report);
         });
+    comparison.compareTotals(total);
     return total;
   }
 
@@ -80,6 +85,10 @@ public final class HistoryChecker {
     }
     if (!history.getEvents(Kind.CREATE_RACE).isEmpty()) {
       new RaceChecks(history, report, clockToleranceMillis).checkRace();
+      return;
+    }
+    if (!history.getEvents(Kind.CREATE_TASK).isEmpty()) {
+      new TaskChecks(history, report).checkTask();
       return;
     }
     if (!history.getEvents(Kind.CREATE_STOCK).isEmpty()) {

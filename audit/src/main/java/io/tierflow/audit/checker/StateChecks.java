@@ -110,7 +110,7 @@ record StateChecks(CaseHistory history, Report report) {
         && isPrefix(earlier.getCompletionsList(), later.getCompletionsList());
   }
 
-  private static boolean isPrefix(List<Integer> prefix, List<Integer> list) {
+  static boolean isPrefix(List<Integer> prefix, List<Integer> list) {
     return prefix.size() <= list.size() && prefix.equals(list.subList(0, prefix.size()));
   }
 }

@@ -21,11 +21,27 @@ public enum Fault {
   STEP_CLOCKS,
   DUPLICATE,
   DUPLICATE_AT_OTHER_ADDRESS,
-  RESTART_WHILE_DOWN;
+  RESTART_WHILE_DOWN,
+  REBOOT,
+  TAKEOVER,
+  TAKEOVER_AND_WIPE,
+  TAKEOVER_AND_ROLL_BACK;
+
+  public boolean isPossible(int nodeCount) {
+    return switch (this) {
+      case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK -> nodeCount >= 5;
+      default -> true;
+    };
+  }
 
   boolean needsDiskCopy() {
     return switch (this) {
-      case ROLL_BACK, ROLL_BACK_AND_KILL_ALL, DUPLICATE, DUPLICATE_AT_OTHER_ADDRESS -> true;
+      case ROLL_BACK,
+          ROLL_BACK_AND_KILL_ALL,
+          DUPLICATE,
+          DUPLICATE_AT_OTHER_ADDRESS,
+          TAKEOVER_AND_ROLL_BACK ->
+          true;
       default -> false;
     };
   }

@@ -8,10 +8,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -21,6 +19,9 @@ public final class FaultInjector {
 
   /** Counts from the start of the process. */
   private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Counts from the start of the process, which also catches up before it is promoted. */
+  private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(30);
 
   /** Covers the 10 s between two deployments, and the same time for the deployment itself. */
   private static final Duration CUT_PROGRESS_TIMEOUT = Duration.ofSeconds(20);
@@ -39,10 +40,10 @@ public final class FaultInjector {
   private final HttpQueries queries;
   private final Random random;
   private final List<Integer> allNodeIds;
-  private final Map<String, Long> faultCounts = new TreeMap<>();
-  private final List<String> recoveryFailures = new ArrayList<>();
+  private final FaultLog faultLog;
 
-  public FaultInjector(LocalCluster cluster, Recorder recorder, long seed) {
+  public FaultInjector(LocalCluster cluster, Recorder recorder, FaultLog faultLog, long seed) {
+    this.faultLog = faultLog;
     this.recorder = recorder;
     this.cluster = cluster;
     queries = new HttpQueries(cluster.getAddresses());
@@ -50,18 +51,11 @@ public final class FaultInjector {
     allNodeIds = IntStream.range(0, cluster.getAddresses().size()).boxed().toList();
   }
 
-  public Map<String, Long> getFaultCounts() {
-    return faultCounts;
-  }
-
-  public List<String> getRecoveryFailures() {
-    return recoveryFailures;
-  }
-
   /**
    * Goes through {@code faults} in random order, repeatedly. Stops if the cluster stays unhealthy.
    */
-  public void injectFaults(List<Fault> faults, Duration duration) throws InterruptedException {
+  public void injectFaults(List<Fault> faults, Duration duration, Action beforeFault)
+      throws InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     List<Fault> remainingFaults = new ArrayList<>();
     String description = "the start";
@@ -78,13 +72,14 @@ public final class FaultInjector {
         description =
             "%s of node %d (control leader %d)"
                 .formatted(fault, victimId, status.findControlLeader());
-        faultCounts.merge(fault.name(), 1L, Long::sum);
+        faultLog.countFault(fault.name());
         setBackgroundDelays();
         if (fault.needsDiskCopy()) {
           cluster.saveDisk(victimId);
           sleepBetween(2000, 6000);
           status = waitUntilHealthy();
         }
+        beforeFault.run();
         changePartitionCount(status);
         System.err.println(Instant.now() + " " + description);
         injectFault(fault, victimId);
@@ -93,7 +88,7 @@ public final class FaultInjector {
       cluster.getLinks().healLinks();
       waitUntil(ClusterStatus::isSettled);
     } catch (IOException exception) {
-      addRecoveryFailure("after " + description + ": " + exception.getMessage());
+      faultLog.addRecoveryFailure("after " + description + ": " + exception.getMessage());
     }
   }
 
@@ -104,11 +99,10 @@ public final class FaultInjector {
       int partitionCount = currentCount > 5 ? random.nextInt(2, 6) : random.nextInt(6, 13);
       System.err.println(Instant.now() + " resize from " + currentCount + " to " + partitionCount);
       if (cluster.requestResize("--partitions=" + partitionCount)) {
-        faultCounts.merge(
-            partitionCount > currentCount ? "RESIZE_UP" : "RESIZE_DOWN", 1L, Long::sum);
+        faultLog.countFault(partitionCount > currentCount ? "RESIZE_UP" : "RESIZE_DOWN");
       }
     } else if (random.nextInt(8) == 0 && cluster.requestResize("--cancel")) {
-      faultCounts.merge("RESIZE_CANCEL", 1L, Long::sum);
+      faultLog.countFault("RESIZE_CANCEL");
     }
     sleepBetween(0, 2000);
   }
@@ -143,6 +137,8 @@ public final class FaultInjector {
       case DUPLICATE, DUPLICATE_AT_OTHER_ADDRESS ->
           runDuplicate(victimId, fault == Fault.DUPLICATE);
       case RESTART_WHILE_DOWN -> restartWhileDown(victimId, otherId);
+      case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK ->
+          takeOver(fault, victimId, otherId);
       default -> injectProcessFault(fault, victimId, otherId);
     }
   }
@@ -185,7 +181,7 @@ public final class FaultInjector {
     waitUntil(isSettledExceptForCut);
     if (!recorder.awaitProgress(CUT_PROGRESS_TIMEOUT)
         || !recorder.awaitDeployment(CUT_PROGRESS_TIMEOUT)) {
-      addRecoveryFailure(
+      faultLog.addRecoveryFailure(
           "a probe or a deployment took over %s while the link between nodes %d and %d was cut"
               .formatted(CUT_PROGRESS_TIMEOUT, victimId, otherId));
     }
@@ -226,7 +222,7 @@ public final class FaultInjector {
     recorder.setCallingDuplicates(true);
     try {
       if (!cluster.runDuplicate(victimId, isAdvertisingOriginal, DUPLICATE_EXIT_TIMEOUT)) {
-        addRecoveryFailure(
+        faultLog.addRecoveryFailure(
             "a duplicate of node " + victimId + " still ran after " + DUPLICATE_EXIT_TIMEOUT);
       }
     } finally {
@@ -241,7 +237,7 @@ public final class FaultInjector {
     cluster.signalNodes(random.nextBoolean() ? "KILL" : "TERM", List.of(restartedId));
     cluster.startNode(restartedId);
     if (!recorder.awaitProgress(SERVING_TIMEOUT)) {
-      addRecoveryFailure(
+      faultLog.addRecoveryFailure(
           "not serving %s after node %d restarted while node %d was down: %s"
               .formatted(
                   SERVING_TIMEOUT,
@@ -252,16 +248,35 @@ public final class FaultInjector {
     cluster.startNodes();
   }
 
-  private void addRecoveryFailure(String description) {
-    recoveryFailures.add(description);
-    System.err.println(description);
+  /** Loses a second node while the first is demoted, and then starts the first. */
+  private void takeOver(Fault fault, int lostId, int demotedId)
+      throws IOException, InterruptedException {
+    cluster.signalNodes("KILL", List.of(demotedId));
+    sleepBetween(2000, 12_000);
+    cluster.signalNodes("KILL", List.of(lostId));
+    cluster.startNode(demotedId);
+    if (!recorder.awaitProgress(TAKEOVER_TIMEOUT)) {
+      faultLog.addRecoveryFailure(
+          "not serving %s after the demoted node %d restarted while node %d was down: %s"
+              .formatted(
+                  TAKEOVER_TIMEOUT,
+                  demotedId,
+                  lostId,
+                  queries.fetchStatus(demotedId).map(ClusterStatus::problems)));
+    }
+    if (fault == Fault.TAKEOVER_AND_WIPE) {
+      cluster.wipeDisk(lostId);
+    } else if (fault == Fault.TAKEOVER_AND_ROLL_BACK) {
+      cluster.restoreDisk(lostId);
+    }
+    cluster.startNodes();
   }
 
   private void injectProcessFault(Fault fault, int victimId, int otherId)
       throws IOException, InterruptedException {
     List<Integer> victim = List.of(victimId);
     switch (fault) {
-      case KILL, WIPE, ROLL_BACK -> cluster.signalNodes("KILL", victim);
+      case KILL, REBOOT, WIPE, ROLL_BACK -> cluster.signalNodes("KILL", victim);
       case KILL_ALL, WIPE_AND_KILL_ALL, ROLL_BACK_AND_KILL_ALL ->
           cluster.signalNodes("KILL", allNodeIds);
       case KILL_TWO -> cluster.signalNodes("KILL", List.of(victimId, otherId));
@@ -281,6 +296,7 @@ public final class FaultInjector {
       default -> throw new IllegalArgumentException(fault + " is not a process fault");
     }
     switch (fault) {
+      case REBOOT -> cluster.deleteToken(victimId);
       case WIPE, WIPE_AND_KILL_ALL -> cluster.wipeDisk(victimId);
       case ROLL_BACK, ROLL_BACK_AND_KILL_ALL -> cluster.restoreDisk(victimId);
       default -> sleepBetween(0, 3000);

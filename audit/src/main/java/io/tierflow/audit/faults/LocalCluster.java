@@ -1,5 +1,7 @@
 package io.tierflow.audit.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.audit.history.HistoryFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,8 +9,11 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,20 +34,32 @@ public final class LocalCluster implements AutoCloseable {
   private final int nodeCount;
   private final int basePort;
   private final @Nullable Path libfaketime;
+  private final Map<String, String> settings;
+  private final Path tokenDirectory;
   private final LinkProxy links = new LinkProxy();
 
   /** By node id: the processes that should be running. */
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
 
-  /** Without {@code libfaketime}, clock offsets have no effect. */
+  /**
+   * @param libfaketime without it, clock offsets have no effect
+   * @param settings further settings of all nodes
+   */
   public LocalCluster(
-      Path launcher, Path directory, int nodeCount, int basePort, @Nullable Path libfaketime)
+      Path launcher,
+      Path directory,
+      int nodeCount,
+      int basePort,
+      @Nullable Path libfaketime,
+      Map<String, String> settings)
       throws IOException {
     this.launcher = launcher;
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     this.nodeCount = nodeCount;
     this.basePort = basePort;
     this.libfaketime = libfaketime;
+    this.settings = settings;
+    tokenDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "tierflow-audit-");
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       Files.createDirectories(getNodeFile(nodeId, ""));
       setClockOffset(nodeId, 0);
@@ -82,7 +99,42 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Earlier releases lack the command and need none. Any other failure shows in the status. */
   public void initCluster() throws IOException, InterruptedException {
-    runCommand(launcher, "cluster", "init", "--address", String.join(",", getAddresses()));
+    runOperation("cluster", "init");
+  }
+
+  /** Runs a command against this cluster, and returns whether it succeeded. */
+  public boolean runOperation(String... words) throws IOException, InterruptedException {
+    return runCommand(createOperation(words));
+  }
+
+  /** Returns the output of a command with {@code --json}, or nothing if the command fails. */
+  Optional<JsonNode> runJsonCommand(String... words) throws IOException, InterruptedException {
+    Process process =
+        startCommand(Stream.concat(Stream.of(words), Stream.of("--json")).toArray(String[]::new));
+    if (!process.waitFor(COMMAND_TIMEOUT)) {
+      process.destroyForcibly();
+      throw new IOException(List.of(words) + " still ran after " + COMMAND_TIMEOUT);
+    }
+    return process.exitValue() == 0
+        ? Optional.of(HistoryFiles.JSON.readTree(process.getInputStream()))
+        : Optional.empty();
+  }
+
+  /** Starts a command against this cluster. The caller reads its standard output. */
+  Process startCommand(String... words) throws IOException {
+    return createCommand(createOperation(words))
+        .redirectErrorStream(false)
+        .redirectError(appendToFile(directory.resolve("commands.log")))
+        .start();
+  }
+
+  private Object[] createOperation(String... words) {
+    return Stream.of(
+            Stream.of(launcher.toString()),
+            Stream.of(words),
+            Stream.of("--address", String.join(",", getAddresses())))
+        .flatMap(Function.identity())
+        .toArray();
   }
 
   void startNode(int nodeId) throws IOException {
@@ -137,6 +189,9 @@ public final class LocalCluster implements AutoCloseable {
             "--cluster-port=" + (getGrpcPort(nodeId) + 2),
             "--members=" + members);
     Map<String, String> environment = command.environment();
+    environment.put("TIERFLOW_NODE_TOKEN_DIR", getTokenDirectory(nodeId).toString());
+    settings.forEach((name, value) ->
+        environment.put("TIERFLOW_NODE_" + name.replace('-', '_').toUpperCase(Locale.ROOT), value));
     // Later options override earlier ones, so the caller's come last.
     environment.put(
         "TIERFLOW_JAVA_OPTIONS",
@@ -165,7 +220,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns whether the cluster accepted the request. */
   boolean requestResize(String option) throws IOException, InterruptedException {
-    return runCommand(launcher, "resize", option, "--address", String.join(",", getAddresses()));
+    return runOperation("resize", option);
   }
 
   void checkNodesRun() throws IOException {
@@ -221,6 +276,15 @@ public final class LocalCluster implements AutoCloseable {
     runFileCommand("rm", "-r", getNodeFile(nodeId, "data"));
   }
 
+  /** Has the effect that a reboot has on the node's admission. */
+  void deleteToken(int nodeId) throws IOException, InterruptedException {
+    runFileCommand("rm", "-r", getTokenDirectory(nodeId));
+  }
+
+  private Path getTokenDirectory(int nodeId) {
+    return tokenDirectory.resolve(getNodeName(nodeId));
+  }
+
   private static String getNodeName(int nodeId) {
     return "node-" + nodeId;
   }
@@ -265,12 +329,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void killDescendants() {
-    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    List<ProcessHandle> descendants = ProcessHandle.current().descendants().toList();
+    descendants.forEach(ProcessHandle::destroyForcibly);
+    descendants.forEach(process -> process.onExit().join());
   }
 
   @Override
   public void close() throws IOException {
     killDescendants();
     links.close();
+    createCommand("rm", "-r", tokenDirectory).start().onExit().join();
   }
 }

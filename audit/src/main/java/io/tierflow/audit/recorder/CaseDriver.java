@@ -12,6 +12,7 @@ import io.tierflow.audit.history.Outcome;
 import io.tierflow.audit.history.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -52,6 +53,25 @@ final class CaseDriver {
     if (creation.getOutcome() == Outcome.OK || creation.getOutcome() == Outcome.ALREADY_EXISTS) {
       awaitEnd(creation.getInstanceKey());
     }
+  }
+
+  /** Repeats two operations that the backup has, and drives the restored instance to its end. */
+  void continueRestoredCase(long instanceKey, Optional<Event> creation, Optional<Event> message) {
+    if (caseId % 2 == 0) {
+      creation.ifPresent(attempt -> repeatOperation(attempt, createInstanceSender("ledger", 0)));
+      message.ifPresent(attempt ->
+          repeatOperation(
+              attempt, (stub, repeat) -> stub.publishMessage(buildLoopMessage(repeat, "WAIT"))));
+      publishMessage(Step.LOCAL, "END");
+      publishMessage(Step.REMOTE, "END");
+    }
+    awaitEnd(instanceKey);
+  }
+
+  private void repeatOperation(Event attempt, Operation.Sender sender) {
+    caller.executeOperation(
+        new Operation(
+            attempt.toBuilder().clearToken().clearInstanceKey().clearFeedId().build(), sender));
   }
 
   private Event runLedger() {
@@ -134,10 +154,14 @@ final class CaseDriver {
   private Event createInstance(String model, Deduplication deduplication, int delaySeconds) {
     return executeOperation(
         Event.newBuilder().setKind(Kind.CREATE).setDeduplication(deduplication),
-        (stub, attempt) ->
-            attempt.setInstanceKey(
-                stub.createProcessInstance(buildCreation(model, attempt.getToken(), delaySeconds))
-                    .getProcessInstanceKey()));
+        createInstanceSender(model, delaySeconds));
+  }
+
+  private Operation.Sender createInstanceSender(String model, int delaySeconds) {
+    return (stub, attempt) ->
+        attempt.setInstanceKey(
+            stub.createProcessInstance(buildCreation(model, attempt.getToken(), delaySeconds))
+                .getProcessInstanceKey());
   }
 
   private CreateProcessInstanceRequest buildCreation(String model, int token, int delaySeconds) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Resource;
+import io.tierflow.audit.history.Deduplication;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
 import io.tierflow.audit.history.Outcome;
@@ -13,7 +14,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
-/** Deploys new versions of one process, and creates instances through many nodes after each. */
+/**
+ * Deploys new versions of a decision, a form and a process, and creates instances of the last
+ * through many nodes.
+ */
 record DeploymentDriver(Session session, Caller caller) {
   static final int CASE_ID = 0;
   private static final int CREATIONS_PER_VERSION = 32;
@@ -39,6 +43,29 @@ record DeploymentDriver(Session session, Caller caller) {
         for (int index = 0; index < CREATIONS_PER_VERSION; index++) {
           session.startTask(this::createLatest);
         }
+      }
+      Session.sleepMillis(PERIOD_MILLIS);
+    }
+  }
+
+  /** With an idempotency key, the late attempt of a revision cannot replace a later revision. */
+  void deployResources() {
+    for (int revision = 1; !session.isDraining; revision++) {
+      var request =
+          DeployResourceRequest.newBuilder()
+              .addResources(loadModel("revision.dmn", session.runId, revision))
+              .addResources(loadModel("revision.form", session.runId, revision))
+              .build();
+      Event deployment =
+          caller.executeOperation(
+              caller.createOperation(
+                  Event.newBuilder()
+                      .setKind(Kind.DEPLOY_RESOURCES)
+                      .setCaseId(CASE_ID)
+                      .setDeduplication(Deduplication.IDEMPOTENCY_KEY),
+                  (stub, _) -> stub.deployResource(request)));
+      if (deployment.getOutcome() == Outcome.OK) {
+        session.resourceRevision = revision;
       }
       Session.sleepMillis(PERIOD_MILLIS);
     }

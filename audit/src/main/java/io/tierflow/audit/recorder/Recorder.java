@@ -5,12 +5,10 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest
 import io.grpc.StatusRuntimeException;
 import io.tierflow.audit.history.HistoryFiles;
 import io.tierflow.audit.history.HistoryWriter;
-import io.tierflow.audit.history.Manifest;
 import io.tierflow.audit.history.Outcome;
 import io.tierflow.audit.history.StatusSample;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +29,7 @@ public final class Recorder {
   private static final int FIRST_RACE_CASE_ID = 100_000_000;
   private static final int FIRST_STOCK_CASE_ID = 200_000_000;
   private static final int FIRST_PROBE_CASE_ID = 300_000_000;
+  private static final int FIRST_TASK_CASE_ID = 400_000_000;
 
   private static final long STOCK_PERIOD_MILLIS = 500;
 
@@ -46,7 +45,8 @@ public final class Recorder {
   private final ProgressProbes probes;
   private final StockWorkers stockWorkers;
   private final List<Worker> workers = new ArrayList<>();
-  private final Instant startTime = Instant.now();
+  private final HistoryFiles files;
+  private final RestCalls restCalls;
   private volatile int controlLeaderId = -1;
 
   public Recorder(RecorderSettings settings, HistoryFiles files) throws IOException {
@@ -54,6 +54,8 @@ public final class Recorder {
     gateways = new Gateways(settings.getAllAddresses());
     gateways.setSelectableCount(settings.addresses().size());
     queries = new HttpQueries(settings.getAllAddresses());
+    this.files = files;
+    restCalls = new RestCalls(session, queries);
     caller = new Caller(session, gateways, queries);
     probes = new ProgressProbes(session, caller);
     stockWorkers = new StockWorkers(session, caller);
@@ -65,6 +67,9 @@ public final class Recorder {
     for (String name :
         List.of("ledger.bpmn", "timer.bpmn", "signal.bpmn", "race.bpmn", "stock.bpmn")) {
       request.addResources(DeploymentDriver.loadModel(name, session.runId, 0));
+    }
+    if (session.settings.tasksPerSecond() > 0) {
+      request.addResources(DeploymentDriver.loadModel("task.bpmn", session.runId, 0));
     }
     while (true) {
       try {
@@ -84,18 +89,23 @@ public final class Recorder {
 
   /** Starts the workers, the status samples and the cases, and returns at once. */
   public void startLoad() {
-    for (int index = 0; index < session.settings.workerCount(); index++) {
-      Worker worker = new Worker(session, gateways, caller, index % 2 == 0);
-      workers.add(worker);
-      session.startTask(worker);
-    }
+    workers.addAll(Worker.startWorkers(session, gateways, caller));
     session.startTask(this::sampleStatus);
     stockWorkers.openWorkers();
     probes.startProbes(FIRST_PROBE_CASE_ID);
     session.startTask(this::startCases);
     session.startTask(this::startRaceCases);
     session.startTask(this::startStockCases);
-    startCase(DeploymentDriver.CASE_ID, new DeploymentDriver(session, caller)::runCase);
+    if (session.settings.tasksPerSecond() > 0) {
+      session.startTask(this::startTaskCases);
+      session.startTask(new DeploymentDriver(session, caller)::deployResources);
+    }
+    session.startCase(DeploymentDriver.CASE_ID, new DeploymentDriver(session, caller)::runCase);
+  }
+
+  /** Returns the time of the recorder's clock. */
+  public long getMicros() {
+    return session.getMicros();
   }
 
   /** Sets whether clients also call the addresses of duplicate nodes. */
@@ -116,12 +126,20 @@ public final class Recorder {
   }
 
   private void startRaceCases() {
-    RestCalls restCalls = new RestCalls(session, queries);
     for (int caseId = FIRST_RACE_CASE_ID; !session.isDraining; caseId++) {
       if (session.openCases.size() < MAX_OPEN_CASES) {
-        startCase(caseId, new RaceDriver(session, caller, restCalls, caseId)::runCase);
+        session.startCase(caseId, new RaceDriver(session, caller, restCalls, caseId)::runCase);
       }
       LockSupport.parkNanos((long) (1e9 / session.settings.racesPerSecond()));
+    }
+  }
+
+  private void startTaskCases() {
+    for (int caseId = FIRST_TASK_CASE_ID; !session.isDraining; caseId++) {
+      if (session.resourceRevision > 0 && session.openCases.size() < MAX_OPEN_CASES) {
+        session.startCase(caseId, new TaskDriver(session, caller, restCalls, caseId)::runCase);
+      }
+      LockSupport.parkNanos((long) (1e9 / session.settings.tasksPerSecond()));
     }
   }
 
@@ -131,7 +149,7 @@ public final class Recorder {
       int caseCount = Session.drawPercent(100.0 / STOCK_BURST_SIZE) ? STOCK_BURST_SIZE : 1;
       for (int index = 0; index < caseCount; index++) {
         int caseId = nextCaseId++;
-        startCase(caseId, () -> stockWorkers.runCase(caseId));
+        session.startCase(caseId, () -> stockWorkers.runCase(caseId));
       }
       Session.sleepMillis(STOCK_PERIOD_MILLIS);
     }
@@ -144,7 +162,7 @@ public final class Recorder {
     long startMicros = session.getMicros();
     for (int caseId = 1; !session.isDraining; caseId++) {
       if (session.openCases.size() < MAX_OPEN_CASES) {
-        startCase(
+        session.startCase(
             caseId,
             caseId % SIGNAL_CASE_PERIOD == 1
                 ? new SignalDriver(session, caller, caseId)::runCase
@@ -154,17 +172,6 @@ public final class Recorder {
       Session.sleepMillis(
           Math.max(0, (long) (startMicros + caseId * periodMicros - session.getMicros()) / 1000));
     }
-  }
-
-  private void startCase(int caseId, Runnable driver) {
-    session.openCases.put(caseId, 0L);
-    session.startTask(() -> {
-      try {
-        driver.run();
-      } finally {
-        session.openCases.remove(caseId);
-      }
-    });
   }
 
   private void sampleStatus() {
@@ -199,31 +206,31 @@ public final class Recorder {
     }
   }
 
+  /** Stops the load, and drives the instances to their end. Further calls return at once. */
+  public void drainCases() {
+    if (!session.isDraining) {
+      session.isDraining = true;
+      session.awaitOpenCases();
+      // An instance or a job that should not exist still has time to reach a worker.
+      Session.sleepMillis(3000);
+    }
+  }
+
+  /** Adds the counts of the search index to the history. Call {@link #drainCases} first. */
+  public void recordCounts() throws IOException {
+    files.writeCounts(new IndexCounter(session, gateways, queries).fetchCounts());
+  }
+
   /** Ends all instances, stops the clients, and completes the history. */
   public void finishRecording(Map<String, Long> faultCounts, List<String> recoveryFailures)
       throws IOException {
-    session.isDraining = true;
-    long deadlineMicros = session.getMicros() + session.settings.drainTimeout().toNanos() / 1000;
-    while (!session.openCases.isEmpty() && session.getMicros() < deadlineMicros) {
-      Session.sleepMillis(100);
-    }
-    // An instance or a job that should not exist still has time to reach a worker.
-    Session.sleepMillis(3000);
+    drainCases();
     stockWorkers.closeWorkers();
     session.isStopped = true;
     Session.sleepMillis(STATUS_PERIOD_MILLIS);
     workers.forEach(Worker::closeConnection);
     session.executor.close();
     gateways.close();
-
-    session.history.finishHistory(
-        new Manifest(
-            Manifest.FORMAT_VERSION,
-            session.runId,
-            startTime.toString(),
-            session.settings.jobTimeout().toMillis(),
-            faultCounts,
-            recoveryFailures,
-            session.failure));
+    session.finishHistory(faultCounts, recoveryFailures);
   }
 }

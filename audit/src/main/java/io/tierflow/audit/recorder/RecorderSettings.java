@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 /**
  * @param addresses gRPC addresses; each node's HTTP port is the next one
  * @param duplicateAddresses gRPC addresses at which duplicates of nodes run at times
+ * @param tasksPerSecond may be 0
  * @param drainTimeout how long instances may take to end once the load stops
  */
 public record RecorderSettings(
@@ -14,6 +15,7 @@ public record RecorderSettings(
     List<String> duplicateAddresses,
     double messagesPerSecond,
     double racesPerSecond,
+    double tasksPerSecond,
     int workerCount,
     Duration jobTimeout,
     Duration drainTimeout) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -20,6 +21,26 @@ record RestCalls(Session session, HttpQueries queries) {
       String path,
       Function<Event.Builder, Map<String, ?>> bodyFactory,
       ToLongFunction<JsonNode> keyParser) {
+    return createRequestSender(
+        path,
+        (request, attempt) ->
+            request
+                .header("content-type", "application/json")
+                .POST(
+                    HttpRequest.BodyPublishers.ofString(
+                        HistoryFiles.JSON.valueToTree(bodyFactory.apply(attempt)).toString())),
+        keyParser);
+  }
+
+  /** The same for a GET request. */
+  Operation.Sender createReader(String path, ToLongFunction<JsonNode> keyParser) {
+    return createRequestSender(path, (request, _) -> request.GET(), keyParser);
+  }
+
+  private Operation.Sender createRequestSender(
+      String path,
+      BiConsumer<HttpRequest.Builder, Event.Builder> methodSetter,
+      ToLongFunction<JsonNode> keyParser) {
     return (stub, attempt) -> {
       long timeoutMillis =
           Objects.requireNonNull(stub.getCallOptions().getDeadline())
@@ -27,11 +48,8 @@ record RestCalls(Session session, HttpQueries queries) {
       HttpRequest.Builder request =
           queries
               .createRequest(attempt.getGatewayIndex(), "/v2" + path)
-              .timeout(Duration.ofMillis(Math.max(1, timeoutMillis)))
-              .header("content-type", "application/json")
-              .POST(
-                  HttpRequest.BodyPublishers.ofString(
-                      HistoryFiles.JSON.valueToTree(bodyFactory.apply(attempt)).toString()));
+              .timeout(Duration.ofMillis(Math.max(1, timeoutMillis)));
+      methodSetter.accept(request, attempt);
       if (attempt.getDeduplication() == Deduplication.IDEMPOTENCY_KEY) {
         request.header("idempotency-key", session.getIdempotencyKey(attempt));
       }

@@ -3,7 +3,10 @@ package io.tierflow.audit.recorder;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.EventOrBuilder;
 import io.tierflow.audit.history.HistoryWriter;
+import io.tierflow.audit.history.Manifest;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The clock, identifiers, threads and phase that all clients of one recording share. */
 final class Session {
-  final String runId = "r" + UUID.randomUUID().toString().substring(0, 8);
+  final String runId;
   final RecorderSettings settings;
   final HistoryWriter history;
   final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -34,6 +37,9 @@ final class Session {
   /** When the latest acknowledged deployment of a new version was sent. */
   volatile long deploymentMicros;
 
+  /** The last revision of the decision and the form that was acknowledged, or 0. */
+  volatile int resourceRevision;
+
   /** Cases send only what they need to end. */
   volatile boolean isDraining;
 
@@ -41,11 +47,18 @@ final class Session {
   volatile boolean isStopped;
 
   private final long originNanos = System.nanoTime();
-  private final AtomicInteger lastToken = new AtomicInteger();
+  private final Instant startTime = Instant.now();
+  private final AtomicInteger nextToken;
 
   Session(RecorderSettings settings, HistoryWriter history) {
+    this(settings, history, "r" + UUID.randomUUID().toString().substring(0, 8), 1);
+  }
+
+  Session(RecorderSettings settings, HistoryWriter history, String runId, int firstToken) {
     this.settings = settings;
     this.history = history;
+    this.runId = runId;
+    nextToken = new AtomicInteger(firstToken);
   }
 
   long getMicros() {
@@ -54,7 +67,7 @@ final class Session {
 
   /** Returns a positive number that is higher than all earlier ones. */
   int createToken() {
-    return lastToken.incrementAndGet();
+    return nextToken.getAndIncrement();
   }
 
   String getIdempotencyKey(EventOrBuilder attempt) {
@@ -83,6 +96,39 @@ final class Session {
     if (!isStopped) {
       executor.execute(() -> runGuarded(task));
     }
+  }
+
+  /** The case is open until {@code driver} returns. */
+  void startCase(int caseId, Runnable driver) {
+    openCases.put(caseId, 0L);
+    startTask(() -> {
+      try {
+        driver.run();
+      } finally {
+        openCases.remove(caseId);
+      }
+    });
+  }
+
+  /** Returns when no case is open, or after the drain timeout. */
+  void awaitOpenCases() {
+    long deadlineMicros = getMicros() + settings.drainTimeout().toNanos() / 1000;
+    while (!openCases.isEmpty() && getMicros() < deadlineMicros) {
+      sleepMillis(100);
+    }
+  }
+
+  void finishHistory(Map<String, Long> faultCounts, List<String> recoveryFailures)
+      throws IOException {
+    history.finishHistory(
+        new Manifest(
+            Manifest.FORMAT_VERSION,
+            runId,
+            startTime.toString(),
+            settings.jobTimeout().toMillis(),
+            faultCounts,
+            recoveryFailures,
+            failure));
   }
 
   /** Stores an exception of {@code task} as the recording's failure. */

@@ -14,9 +14,11 @@ import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
 import io.tierflow.audit.history.State;
 import io.tierflow.audit.history.Step;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +32,21 @@ final class Worker implements Runnable {
   private final boolean isStreaming;
   private volatile @Nullable ManagedChannel channel;
 
-  Worker(Session session, Gateways gateways, Caller caller, boolean isStreaming) {
+  private Worker(Session session, Gateways gateways, Caller caller, boolean isStreaming) {
     this.session = session;
     this.gateways = gateways;
     this.caller = caller;
     this.isStreaming = isStreaming;
+  }
+
+  /** Every second worker streams, and the others poll. */
+  static List<Worker> startWorkers(Session session, Gateways gateways, Caller caller) {
+    List<Worker> workers =
+        IntStream.range(0, session.settings.workerCount())
+            .mapToObj(index -> new Worker(session, gateways, caller, index % 2 == 0))
+            .toList();
+    workers.forEach(session::startTask);
+    return workers;
   }
 
   @Override

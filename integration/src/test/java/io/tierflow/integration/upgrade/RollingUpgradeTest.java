@@ -97,6 +97,7 @@ class RollingUpgradeTest {
                 List.of(),
                 100,
                 3,
+                0,
                 6,
                 Duration.ofSeconds(5),
                 Duration.ofMinutes(3)),

@@ -1,0 +1,186 @@
+package io.tierflow.audit;
+
+import io.tierflow.audit.faults.Backups;
+import io.tierflow.audit.faults.Exporter;
+import io.tierflow.audit.faults.Fault;
+import io.tierflow.audit.faults.FaultInjector;
+import io.tierflow.audit.faults.FaultLog;
+import io.tierflow.audit.faults.LocalCluster;
+import io.tierflow.audit.history.BackupWindow;
+import io.tierflow.audit.history.HistoryFiles;
+import io.tierflow.audit.recorder.Recorder;
+import io.tierflow.audit.recorder.RestoreRecorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command {@code audit local}. */
+@Command(
+    name = "local",
+    description =
+        "Starts a local cluster, records under random faults and resizes, restores its backups,"
+            + " and checks the history.")
+final class LocalAudit implements Callable<Integer> {
+  private static final List<String> HISTORY_LEVELS = List.of("instances", "elements", "variables");
+  private static final int MAX_RESTORED_NODE_COUNT = 4;
+  private static final int MAX_RESTORED_PARTITION_COUNT = 9;
+
+  @Mixin RecordingOptions options = new RecordingOptions();
+
+  @Option(names = "--nodes", paramLabel = "N", description = "At least 3. Default: 3.")
+  int nodeCount = 3;
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "Default: 26500.")
+  int basePort = 26_500;
+
+  @Option(names = "--seed", paramLabel = "SEED", description = "Seeds the faults. Default: 1.")
+  long seed = 1;
+
+  @Option(
+      names = "--tierflow",
+      defaultValue = "${sys:audit.home}/bin/tierflow",
+      paramLabel = "FILE",
+      description = "The launcher of the version to audit.")
+  Path launcher = Path.of("");
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Default: all of ${COMPLETION-CANDIDATES} that --nodes allows.")
+  @Nullable List<Fault> selectedFaults;
+
+  @Option(
+      names = "--libfaketime",
+      paramLabel = "FILE",
+      description = "The library that STEP_CLOCKS needs. Default: ${DEFAULT-VALUE}.")
+  Path libfaketime = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
+
+  @Option(
+      names = "--restores",
+      paramLabel = "N",
+      description = "How many of the last backups are restored. 0 takes none. Default: 2.")
+  int restoreCount = 2;
+
+  @Option(names = "--no-events", description = "Run no export, and count nothing in the index.")
+  boolean isSkippingEvents;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path clusterDirectory = options.outputDirectory.resolve("cluster");
+    if (nodeCount < 3 || Files.exists(clusterDirectory)) {
+      throw new IllegalArgumentException(
+          "--nodes must be at least 3, and " + clusterDirectory + " must not exist");
+    }
+    List<Fault> faults = selectFaults();
+    Backups backups;
+    try (LocalCluster cluster =
+        new LocalCluster(
+            launcher,
+            clusterDirectory,
+            nodeCount,
+            basePort,
+            faults.contains(Fault.STEP_CLOCKS) ? libfaketime : null,
+            Map.of())) {
+      backups = recordUnderFaults(cluster, faults);
+    }
+    Random random = new Random(seed);
+    for (BackupWindow backup : backups.getCompleted().stream().limit(restoreCount).toList()) {
+      if (!backups.isTooOld(backup)) {
+        recordRestore(backups, backup, random);
+      }
+    }
+    return new Main()
+        .checkHistory(options.outputDirectory, Main.parseDuration(Main.DEFAULT_CLOCK_TOLERANCE));
+  }
+
+  private List<Fault> selectFaults() {
+    List<Fault> faults =
+        selectedFaults != null
+            ? selectedFaults
+            : Stream.of(Fault.values()).filter(fault -> fault.isPossible(nodeCount)).toList();
+    if (!faults.stream().allMatch(fault -> fault.isPossible(nodeCount))) {
+      throw new IllegalArgumentException("The faults TAKEOVER* need --nodes of at least 5");
+    }
+    if (faults.contains(Fault.STEP_CLOCKS) && !Files.exists(libfaketime)) {
+      throw new IllegalArgumentException(
+          "STEP_CLOCKS needs "
+              + libfaketime
+              + "; install libfaketime, or set --libfaketime or --faults");
+    }
+    return faults;
+  }
+
+  private Backups recordUnderFaults(LocalCluster cluster, List<Fault> faults)
+      throws IOException, InterruptedException {
+    cluster.startNodes();
+    cluster.initCluster();
+    Recorder recorder =
+        options.startRecorder(cluster.getAddresses(), List.of(cluster.getDuplicateAddress()));
+    FaultLog faultLog = FaultLog.createEmpty();
+    Backups backups =
+        new Backups(cluster, recorder, faultLog, options.outputDirectory.resolve("backups"));
+    Exporter exporter =
+        new Exporter(cluster, new HistoryFiles(options.outputDirectory), faultLog, seed);
+    if (!isSkippingEvents) {
+      exporter.startExport();
+    }
+    Random random = new Random(seed);
+    new FaultInjector(cluster, recorder, faultLog, seed)
+        .injectFaults(
+            faults,
+            options.duration,
+            () -> {
+              if (!isSkippingEvents) {
+                String level = HISTORY_LEVELS.get(random.nextInt(HISTORY_LEVELS.size()));
+                cluster.runOperation("history", "set", "--level=" + level);
+              }
+              if (restoreCount > 0) {
+                backups.startBackup();
+              }
+            });
+    recorder.drainCases();
+    try {
+      if (!isSkippingEvents) {
+        recorder.recordCounts();
+        exporter.finishExport();
+      }
+      if (restoreCount > 0) {
+        backups.finishBackups();
+      }
+    } catch (IOException exception) {
+      faultLog.addRecoveryFailure("after the load: " + exception.getMessage());
+    }
+    recorder.finishRecording(faultLog.faultCounts(), faultLog.recoveryFailures());
+    return backups;
+  }
+
+  private void recordRestore(Backups backups, BackupWindow backup, Random random)
+      throws IOException, InterruptedException {
+    HistoryFiles files = new HistoryFiles(options.outputDirectory);
+    int partitionCount = random.nextInt(1, MAX_RESTORED_PARTITION_COUNT + 1);
+    try (LocalCluster cluster =
+        new LocalCluster(
+            launcher,
+            files.getRestoreFiles(backup.id()).directory().resolve("cluster"),
+            random.nextInt(1, MAX_RESTORED_NODE_COUNT + 1),
+            basePort,
+            null,
+            Map.of("partitions", String.valueOf(partitionCount), "warm-up", "0s"))) {
+      cluster.startNodes();
+      cluster.initCluster();
+      backups.restoreBackup(backup, cluster, random);
+      new RestoreRecorder(options.createSettings(cluster.getAddresses(), List.of()), files, backup)
+          .recordRestoredCluster();
+    }
+  }
+}
