@@ -22,6 +22,7 @@ import io.tierflow.engine.reference.ReferenceInstance;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.CancelInstance;
 import io.tierflow.protocol.schema.CompleteUserTask;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.FailJob;
@@ -238,6 +239,63 @@ class EventRecordingTest extends EngineFixture {
       assertThat(replay.tokenSumsByInstance.values()).as("seed %d", seed).allMatch(Map::isEmpty);
     }
     assertThat(comparisonCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /**
+   * The walk is cut short at a random element, also inside a called process or before one, and
+   * while the elements of an earlier step are still being removed.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void tokensOfAnInstanceThatEndsDuringItsSnapshotReachZero(int workLimit) {
+    cluster.workLimit = workLimit;
+    String tasks =
+        createNode(
+            "serviceTask",
+            "work",
+            createExtensions(createJobType("work")),
+            createLoop(false, "", ""));
+    client.deployResource(Models.createProcess("child", connectItems(START, tasks, END)));
+    String calls =
+        createNode(
+            "callActivity",
+            "call",
+            createExtensions("<zeebe:calledElement processId='child'/>"),
+            createLoop(false, "", ""));
+    client.deployResource(
+        Models.createProcess(
+            PROCESS,
+            connectItems(START, calls, END),
+            connectItems(
+                Models.createBoundary("abort", "call", true, createMessage("scan")),
+                createTask("after"))));
+    for (int seed = 1; seed <= 30; seed++) {
+      Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+      long key = client.createInstance(PROCESS, "k", "{'key':'k','items':[1,2,3,4]}");
+      waitUntilIdle();
+      cluster.pauseTasks();
+      if (seed % 2 == 0) {
+        runTasksSlowlyUntilAnswered(
+            client.submitRequest(client.createPublishRequest("scan", "k", 0, "{}"), 0));
+      }
+      for (int round = random.nextInt(2); round < 2; round++) {
+        startSnapshots(key);
+        for (int count = random.nextInt(12); count > 0; count--) {
+          cluster.runPausedTasksOnce();
+        }
+      }
+      runTasksSlowlyUntilAnswered(
+          client.submitRequest(
+              client
+                  .startRequestForKey(key)
+                  .setCancelInstance(CancelInstance.newBuilder().setInstanceKey(key)),
+              0));
+      cluster.resumeTasks();
+      waitUntilIdle();
+
+      assertThat(replay.readStates()).as("seed %d", seed).isEmpty();
+      assertThat(replay.tokenSumsByInstance.values()).as("seed %d", seed).allMatch(Map::isEmpty);
+    }
   }
 
   private void completeJobDuringSnapshot(long key, Random random) {

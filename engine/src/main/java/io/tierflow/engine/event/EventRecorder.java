@@ -41,8 +41,8 @@ public final class EventRecorder implements VariableListener {
     InstanceAttributesOrBuilder attributes = element.getInstance().getAttributes();
     if (element.isRoot()) {
       assignLevel(element);
-    } else if (attributes.getSnapshotKey() != 0 && isCounted(element.getParent())) {
-      element.editDetails().setSnapshotKey(attributes.getSnapshotKey());
+    } else if (attributes.getSnapshotKey() != 0) {
+      element.editDetails().setSnapshotKey(element.getParent().getDetails().getSnapshotKey());
     }
     recordTransition(
         element, Instance.Action.STARTED, Action.ACTIVATED, isCounted(element) ? 1 : 0);
@@ -169,11 +169,10 @@ public final class EventRecorder implements VariableListener {
     return element.getInstance().getHistoryLevel() >= level.getNumber();
   }
 
-  /**
-   * Returns whether the instance's Tokens events include {@code element}. See InstanceSnapshots.
-   */
+  /** Returns whether the Tokens of its process include {@code element}. See InstanceSnapshots. */
   static boolean isCounted(Element element) {
-    long snapshotKey = element.getInstance().getAttributes().getSnapshotKey();
-    return snapshotKey == 0 || element.getDetails().getSnapshotKey() == snapshotKey;
+    return element.getInstance().getAttributes().getSnapshotKey() == 0
+        || element.getDetails().getSnapshotKey()
+            == element.getProcess().getDetails().getSnapshotKey();
   }
 }

@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Repeats the state of an instance as events, by a walk over its elements in pre-order.
  *
  * <p>The snapshot of a process resets its tokens to 0. A walk that needs several transactions does
- * not stop the instance, so it marks the elements that it has counted with a new key. Only marked
- * elements then count when they end, and a new element is marked if its parent is.
+ * not stop the instance, so it marks the elements that it has visited with a new key. An element
+ * counts in the tokens while it has the mark of its own process, and a new element takes that of
+ * its parent. The sums of a called process thus stay right if the walk reaches it late, or never.
  */
 public final class InstanceSnapshots {
   /** The values of a scope beyond this size are reported as truncated to nothing. */
@@ -74,29 +75,36 @@ public final class InstanceSnapshots {
       return true;
     }
     Element next = isFirst ? instance.getRoot() : findNext(instance.findElement(positionKey));
-    List<Element> counted = new ArrayList<>();
+    List<Element> visited = new ArrayList<>();
     WorkBudget budget = state.getBudget();
     recorder.getPendingEvents().setSnapshot(true);
     do {
       budget.chargeStep();
       if (next != null) {
-        if (isFirst || !EventRecorder.isCounted(next)) {
+        if (needsVisit(next, isFirst)) {
           recordElement(next);
-          counted.add(next);
+          visited.add(next);
         }
         positionKey = next.getKey();
         next = findNext(next);
       }
     } while (next != null && budget.allowsStep());
     recorder.getPendingEvents().setSnapshot(false);
-    if (isFirst) {
-      attributes.setSnapshotKey(next == null ? 0 : state.getTransaction().generateKey());
+    if (isFirst && (next != null || attributes.getSnapshotKey() != 0)) {
+      attributes.setSnapshotKey(state.getTransaction().generateKey());
     }
     if (attributes.getSnapshotKey() != 0) {
-      counted.forEach(element -> element.editDetails().setSnapshotKey(attributes.getSnapshotKey()));
+      visited.forEach(element -> element.editDetails().setSnapshotKey(attributes.getSnapshotKey()));
     }
     attributes.setSnapshotPositionKey(next == null ? 0 : positionKey);
     return next == null;
+  }
+
+  /** A process that has ended gets no reset, so its remaining elements keep their marks. */
+  private static boolean needsVisit(Element element, boolean isFirst) {
+    long snapshotKey = element.getInstance().getAttributes().getSnapshotKey();
+    return (isFirst || element.getDetails().getSnapshotKey() != snapshotKey)
+        && element.getProcess().getState() != ElementState.ENDED;
   }
 
   private static @Nullable Element findNext(@Nullable Element element) {
