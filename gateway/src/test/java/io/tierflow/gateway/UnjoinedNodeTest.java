@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.camunda.client.CamundaClient;
+import io.camunda.client.api.command.ProblemException;
 import io.camunda.zeebe.model.bpmn.Bpmn;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UnjoinedNodeTest {
@@ -27,6 +29,30 @@ class UnjoinedNodeTest {
       fixture.joinCluster();
       assertThat(deployment.execute().getProcesses()).hasSize(1);
       assertThat(fixture.core.getMetadata().getDeploymentsList()).hasSize(1);
+    }
+  }
+
+  /** Clients retry 503. The node cannot know yet whether the cluster has an index. */
+  @Test
+  void answersSearchesOfTheIndexAsUnavailable() throws Exception {
+    try (ServerFixture fixture =
+            new ServerFixture(ClientServerSettings.createPlaintext("127.0.0.1", 0, 0), false);
+        CamundaClient client = fixture.createClient(true)) {
+      fixture.monotonicOffsetNanos = SECONDS.toNanos(5);
+
+      assertThat(
+              List.of(
+                  client
+                      .newProcessInstanceSearchRequest()
+                      .filter(filter -> filter.processDefinitionId("order")),
+                  client.newIncidentSearchRequest().filter(filter -> filter.elementId("pack")),
+                  client.newUserTaskSearchRequest().filter(filter -> filter.assignee("ada")),
+                  client.newJobSearchRequest()))
+          .allSatisfy(search ->
+              assertThatThrownBy(search::execute)
+                  .isInstanceOfSatisfying(
+                      ProblemException.class,
+                      problem -> assertThat(problem.code()).isEqualTo(503)));
     }
   }
 }
