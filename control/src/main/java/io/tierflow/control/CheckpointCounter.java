@@ -3,7 +3,11 @@ package io.tierflow.control;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.protocol.CausalContext;
+import io.tierflow.protocol.Lineage;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * Raises the cluster's checkpoint number, which nothing else increments. See {@link CausalContext}.
@@ -13,10 +17,16 @@ final class CheckpointCounter {
 
   private final ClusterState state;
   private final ClusterStatistics statistics;
+  private final Supplier<OptionalLong> agreedClock;
   private final EventLoop loop;
   private long millisSinceRaise;
 
-  CheckpointCounter(ClusterState state, ClusterStatistics statistics, EventLoop loop) {
+  CheckpointCounter(
+      ClusterState state,
+      ClusterStatistics statistics,
+      Supplier<OptionalLong> agreedClock,
+      EventLoop loop) {
+    this.agreedClock = agreedClock;
     this.state = state;
     this.statistics = statistics;
     this.loop = loop;
@@ -24,7 +34,7 @@ final class CheckpointCounter {
 
   void onTick(long tickMillis) {
     millisSinceRaise += tickMillis;
-    if (millisSinceRaise >= INTERVAL_MILLIS) {
+    if (millisSinceRaise >= INTERVAL_MILLIS || findSkipTime().isPresent()) {
       raiseCheckpoint();
     }
   }
@@ -35,10 +45,21 @@ final class CheckpointCounter {
         state.getLivePartitions().stream()
             .mapToLong(group -> statistics.getReport(group.getGroupId()).getCheckpoint())
             .reduce(state.getHeader().getCheckpoint(), Math::max);
-    state
-        .editHeader()
-        .setCheckpoint(highestCheckpoint + 1)
-        .setCheckpointTimeMillis(loop.getWallClockMillis());
+    Metadata.Builder header = state.editHeader();
+    header.setCheckpoint(highestCheckpoint + 1).setCheckpointTimeMillis(loop.getWallClockMillis());
+    findSkipTime()
+        .ifPresent(nowMillis -> {
+          header.setCheckpoint(
+              Math.max(header.getCheckpoint(), Lineage.computeUnusedCheckpoint(nowMillis)));
+          header.getTimelinesBuilderList().getLast().setFirstCheckpoint(header.getCheckpoint());
+        });
     millisSinceRaise = 0;
+  }
+
+  /** Each timeline skips once to the clock, past all that an abandoned history may have used. */
+  private OptionalLong findSkipTime() {
+    return state.getHeader().getTimelinesList().getLast().getFirstCheckpoint() == 0
+        ? agreedClock.get()
+        : OptionalLong.empty();
   }
 }

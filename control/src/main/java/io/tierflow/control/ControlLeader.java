@@ -107,7 +107,9 @@ final class ControlLeader {
     members = new MemberMonitor(state, channel, settings.replacementDelayMillis());
     watermark = new PurgeWatermark(state, channel);
     eventRetention = new EventRetention(state);
-    checkpoints = new CheckpointCounter(state, statistics, channel.context.loop());
+    checkpoints =
+        new CheckpointCounter(
+            state, statistics, session::getAgreedWallClockMillis, channel.context.loop());
     reclaimer =
         new DefinitionReclaimer(state, deployments, session, channel.context, this::proposeChanges);
     mover = new SlotMover(state, statistics, settings.moveBytesPerSecond());

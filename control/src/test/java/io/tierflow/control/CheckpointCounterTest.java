@@ -7,6 +7,7 @@ import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Metadata;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class CheckpointCounterTest {
@@ -42,11 +43,14 @@ class CheckpointCounterTest {
   void overtakesAPartitionThatIsAheadOfARestoredControlGroup() {
     ClusterState state = new ClusterState(cluster.getMetadata());
     ClusterStatistics statistics = new ClusterStatistics();
-    statistics.offerReport(GroupReport.newBuilder().setGroupId(1).setCheckpoint(900).build());
+    long checkpoint = state.getHeader().getCheckpoint() + 900;
+    statistics.offerReport(
+        GroupReport.newBuilder().setGroupId(1).setCheckpoint(checkpoint).build());
 
-    new CheckpointCounter(state, statistics, cluster.nodes.getFirst().context.loop())
+    new CheckpointCounter(
+            state, statistics, OptionalLong::empty, cluster.nodes.getFirst().context.loop())
         .raiseCheckpoint();
 
-    assertThat(state.getHeader().getCheckpoint()).isEqualTo(901);
+    assertThat(state.getHeader().getCheckpoint()).isEqualTo(checkpoint + 1);
   }
 }

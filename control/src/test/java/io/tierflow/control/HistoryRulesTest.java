@@ -7,8 +7,11 @@ import io.tierflow.control.history.EventRetention;
 import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.Timelines;
+import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.AcknowledgeRequest;
 import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.EventConsumerRecord;
@@ -20,6 +23,7 @@ import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,13 +41,14 @@ class HistoryRulesTest {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       state.putMember(Member.newBuilder().setNodeId(nodeId).build());
     }
+    beginTimeline(1, 1);
     HistoryRules.initializeHistory(state);
     retention.addReport(GroupReport.getDefaultInstance());
   }
 
   @Test
   void deletesEventsAfterTheirRetentionUnlessAConsumerLacksThem() throws RefusalException {
-    acknowledgeCheckpoint("sink", 1);
+    acknowledgeCheckpoint("sink", 0);
     runCheckpoints(3 * CHECKPOINTS_PER_HOUR, 100);
     assertThat(getHistory().getDeletedCheckpoint()).isZero();
 
@@ -58,7 +63,7 @@ class HistoryRulesTest {
   void consumerThatNeverReturnsKeepsTheSizeAndTheMetadataBounded() throws RefusalException {
     long maxBytes = 1 << 20;
     configure(HistorySettings.newBuilder().setEventMaxBytes(maxBytes));
-    acknowledgeCheckpoint("sink", 1);
+    acknowledgeCheckpoint("sink", 0);
 
     for (int hour = 0; hour < 100; hour++) {
       runCheckpoints(CHECKPOINTS_PER_HOUR, 100);
@@ -70,19 +75,58 @@ class HistoryRulesTest {
         .isGreaterThan(maxBytes * 3 / 4);
   }
 
+  /** The copy was taken at checkpoint 10, and its abandoned history went on to 500. */
   @Test
-  void cursorFromBeforeARestoreOfTheDisksCausesAGap() throws RefusalException {
-    runCheckpoints(9, 100);
-    execute(HistoryOperation.newBuilder().setCheckCursor(10));
-    assertThat(getHistory().getRestartCheckpoint()).isZero();
-    assertThatThrownBy(() -> execute(HistoryOperation.newBuilder().setCheckCursor(Long.MAX_VALUE)))
-        .hasMessageContaining("not from this cluster");
+  void cursorOfAnAbandonedHistoryGetsAGapHoweverLateItReturns() throws RefusalException {
+    runCheckpoints(9, 0);
+    Cursor shared = Lineage.createCursor(state.getHeader(), 9);
+    Cursor later = shared.toBuilder().setTimelineId(99).build();
+    beginTimeline(2, 1_000);
+    runCheckpoints(5_000, 0);
+    beginTimeline(3, 7_000);
 
-    execute(HistoryOperation.newBuilder().setCheckCursor(11));
+    assertThat(openGapAfter(shared).hasGap()).isFalse();
+    for (Cursor cursor :
+        List.of(
+            shared.toBuilder().setCheckpoint(10).build(),
+            shared.toBuilder().setCheckpoint(1_500).build(),
+            later,
+            later.toBuilder().setCheckpoint(500).build())) {
+      Gap gap = openGapAfter(cursor).getGap();
+      assertThat(gap.getCause()).isEqualTo(Gap.Cause.RESTORED);
+      assertThat(gap.getRestoredCheckpoint()).isEqualTo(9);
+      assertThat(gap.getCursor().getCheckpoint()).isEqualTo(9);
+      assertThatThrownBy(() -> acknowledgeCursor("sink", cursor)).hasMessageContaining("history");
+    }
+  }
 
-    assertThat(getHistory().getRestartCheckpoint())
-        .isEqualTo(state.getHeader().getCheckpoint())
-        .isGreaterThan(12);
+  @Test
+  void cursorOfTheSourceOfABackupGetsAGapAndThatOfAnotherClusterIsRefused()
+      throws RefusalException {
+    EventRetention.recordRestore(state, 8, 40, 100_000);
+    Cursor.Builder cursor = Cursor.newBuilder().setClusterId(8).setTimelineId(1).setCheckpoint(45);
+
+    Gap gap = openGapAfter(cursor.build()).getGap();
+
+    assertThat(gap.getCause()).isEqualTo(Gap.Cause.RESTORED);
+    assertThat(gap.getRestoredCheckpoint()).isEqualTo(40);
+    assertThat(gap.getCursor().getCheckpoint()).isEqualTo(1_000);
+    assertThatThrownBy(() -> openGapAfter(cursor.setClusterId(9).build()))
+        .hasMessageContaining("not restored from");
+  }
+
+  @Test
+  void cursorThatPrecedesEveryListedTimelineHasExpired() throws RefusalException {
+    runCheckpoints(9, 0);
+    Cursor cursor = Lineage.createCursor(state.getHeader(), 5);
+    for (int id = 2; id <= 64; id++) {
+      beginTimeline(id, 100L * id);
+    }
+    assertThat(openGapAfter(cursor).hasGap()).isFalse();
+
+    beginTimeline(65, 6_500);
+
+    assertThat(openGapAfter(cursor).getGap().getCause()).isEqualTo(Gap.Cause.EXPIRED);
   }
 
   @Test
@@ -98,8 +142,9 @@ class HistoryRulesTest {
 
   @Test
   void gapLeavesTheAcknowledgedCursorUntilTheConsumerHasSeenIt() throws RefusalException {
+    runCheckpoints(1, 0);
     acknowledgeCheckpoint("sink", 1);
-    runCheckpoints(9, 0);
+    runCheckpoints(8, 0);
 
     ControlResponse response =
         execute(
@@ -107,9 +152,9 @@ class HistoryRulesTest {
                 .setOpenGap(
                     HistoryOperation.OpenGap.newBuilder()
                         .setConsumer("sink")
-                        .setSkipsRetainedEvents(true)));
+                        .setCause(Gap.Cause.EXPIRED)));
 
-    assertThat(response.getGapCheckpoint()).isEqualTo(10);
+    assertThat(response.getGap().getCursor().getCheckpoint()).isEqualTo(10);
     assertThat(getHistory().getSnapshotCheckpoint()).isEqualTo(10);
     assertThat(getHistory().getConsumers(0))
         .returns(10L, EventConsumerRecord::getRetainedCheckpoint)
@@ -166,12 +211,12 @@ class HistoryRulesTest {
   @Test
   void refusalChangesNothing() throws RefusalException {
     for (int index = 0; index < 16; index++) {
-      acknowledgeCheckpoint("sink-" + index, 1);
+      acknowledgeCheckpoint("sink-" + index, 0);
     }
     History before = getHistory();
 
-    assertThatThrownBy(() -> acknowledgeCheckpoint("another", 1)).hasMessageContaining("16");
-    assertThatThrownBy(() -> acknowledgeCheckpoint("sink-0", 2)).hasMessageContaining("cursor");
+    assertThatThrownBy(() -> acknowledgeCheckpoint("another", 0)).hasMessageContaining("16");
+    assertThatThrownBy(() -> acknowledgeCheckpoint("sink-0", 1)).hasMessageContaining("cursor");
     assertThatThrownBy(() -> configure(HistorySettings.newBuilder().setIndexNodeId(9)))
         .hasMessageContaining("node 9");
     assertThatThrownBy(() -> configure(HistorySettings.newBuilder().setEventMaxBytes(1)))
@@ -192,7 +237,26 @@ class HistoryRulesTest {
   }
 
   private void acknowledgeCheckpoint(String consumer, long checkpoint) throws RefusalException {
-    Cursor.Builder cursor = Cursor.newBuilder().setClusterId(CLUSTER_ID).setCheckpoint(checkpoint);
+    acknowledgeCursor(consumer, Lineage.createCursor(state.getHeader(), checkpoint));
+  }
+
+  private void beginTimeline(long id, long firstCheckpoint) {
+    Timelines.beginTimeline(state, id);
+    Metadata.Builder header = state.editHeader().setCheckpoint(firstCheckpoint);
+    header.getTimelinesBuilderList().getLast().setFirstCheckpoint(firstCheckpoint);
+  }
+
+  private ControlResponse openGapAfter(Cursor cursor) throws RefusalException {
+    return execute(
+        HistoryOperation.newBuilder()
+            .setOpenGap(
+                HistoryOperation.OpenGap.newBuilder()
+                    .setConsumer("sink")
+                    .setCause(Gap.Cause.RESTORED)
+                    .setCursor(cursor)));
+  }
+
+  private void acknowledgeCursor(String consumer, Cursor cursor) throws RefusalException {
     execute(
         HistoryOperation.newBuilder()
             .setAcknowledge(

@@ -13,6 +13,8 @@ import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.invariant.CommittedEvents;
 import io.tierflow.simulation.workload.SimulatedConsumer;
@@ -22,6 +24,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumers of events, compared with the pages in the partitions' committed entries. */
 @Tag("simulation")
@@ -186,6 +190,78 @@ class EventSimulationTest {
     assertThat(consumer.getPageCount()).isPositive();
     scenario.cluster.waitUntil(
         "the deletion", () -> getStoredBytes(scenario) == 0, Scenario.TIMEOUT);
+  }
+
+  /**
+   * The copies are of running nodes. The consumer returns when the restored cluster has raised its
+   * checkpoint more often than the abandoned one had.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateConsumerLearnsOfARestoreOfAllDisks(boolean changesControlLeader) {
+    Scenario scenario = new Scenario(7, 3, 2);
+    CommittedEvents abandoned = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    List<Machine> machines = scenario.cluster.getMachines();
+    scenario.createRegister();
+    scenario.runForMillis(6_000);
+    long copiedCheckpoint = scenario.cluster.getNewestMetadata().getCheckpoint();
+    List<MachineDisk> copies =
+        machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    if (changesControlLeader) {
+      Machine leader = scenario.getLeader(Scenario.CONTROL_GROUP_ID);
+      leader.stop(Termination.KILL);
+      leader.start();
+    }
+    createRegistersForSeconds(scenario, 15);
+    consumer.finishAndVerify(abandoned);
+    consumer.setPaused(true);
+
+    machines.forEach(machine -> machine.stop(Termination.KILL));
+    machines.forEach(machine -> machine.getDisk().restoreFrom(copies.get(machine.getNodeId())));
+    scenario.runForMillis(1_000);
+    scenario.cluster.forgetHistory();
+    CommittedEvents restored = abandoned.copyUpTo(copiedCheckpoint - 1);
+    scenario.cluster.addObserver(restored);
+    machines.forEach(Machine::start);
+    createRegistersForSeconds(scenario, 60);
+    consumer.setPaused(false);
+
+    consumer.finishAndVerify(restored);
+    assertThat(consumer.getGaps().getLast())
+        .returns(Gap.Cause.RESTORED, Gap::getCause)
+        .returns(copiedCheckpoint - 1, Gap::getRestoredCheckpoint);
+    // A consumer whose cursor was restored with the cluster drops repeats by their ids.
+    assertThat(
+            restored.getPages().stream()
+                .map(page -> page.getPosition().getCheckpoint())
+                .filter(checkpoint -> checkpoint > copiedCheckpoint))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(
+            abandoned.getPages().stream().map(page -> page.getPosition().getCheckpoint()).toList());
+  }
+
+  @Test
+  void restartOfAllNodesCausesNoGap() {
+    Scenario scenario = new Scenario(8, 3, 2).disableTokens();
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    createRegistersForSeconds(scenario, 10);
+
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(10_000);
+    scenario.cluster.getMachines().forEach(Machine::start);
+    createRegistersForSeconds(scenario, 10);
+
+    consumer.finishAndVerify(committed);
+    assertThat(consumer.getGaps()).map(Gap::getCause).containsOnly(Gap.Cause.NEW_CONSUMER);
+  }
+
+  private static void createRegistersForSeconds(Scenario scenario, int seconds) {
+    for (int elapsed = 0; elapsed < seconds; elapsed += 5) {
+      scenario.runForMillis(5_000);
+      scenario.createRegister();
+    }
   }
 
   @Test

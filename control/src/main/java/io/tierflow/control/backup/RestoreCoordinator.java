@@ -114,14 +114,12 @@ public final class RestoreCoordinator {
     }
     enterPhase(Restore.Phase.FINISHED).setFinishMillis(nowMillis).clearHistorySettings();
     skipDefinitionKeys();
-    // The old cluster has used later checkpoints than the backup's, but fewer than one a second.
-    long checkpoint = Math.max(state.getHeader().getCheckpoint(), restore.getCheckpoint());
-    state.editHeader().setCheckpoint(Math.max(checkpoint, nowMillis / 1000));
     state.editHeader().getHistoryBuilder().mergeSettings(restore.getHistorySettings());
     EventRetention.recordRestore(
         state,
         BackupId.parse(restore.getBackupId()).orElseThrow().clusterId(),
-        restore.getCheckpoint());
+        restore.getCheckpoint(),
+        nowMillis);
     context.raiseCheckpoint().run();
   }
 

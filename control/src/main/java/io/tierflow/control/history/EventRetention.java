@@ -1,6 +1,7 @@
 package io.tierflow.control.history;
 
 import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.EventConsumerRecord;
 import io.tierflow.protocol.schema.EventSegment;
@@ -33,10 +34,16 @@ public final class EventRetention {
   }
 
   /**
-   * Gives every consumer a gap, and snapshots of the restored instances. The state's checkpoint
-   * must be at least {@code cutCheckpoint}.
+   * Makes the source's history up to {@code cutCheckpoint} the start of this cluster's {@link
+   * Lineage}. Every consumer gets a gap, and snapshots of the restored instances. The caller must
+   * raise the checkpoint in the same entry.
    */
-  public static void recordRestore(ClusterState state, long sourceClusterId, long cutCheckpoint) {
+  public static void recordRestore(
+      ClusterState state, long sourceClusterId, long cutCheckpoint, long nowMillis) {
+    long checkpoint = Math.max(state.getHeader().getCheckpoint(), cutCheckpoint);
+    state
+        .editHeader()
+        .setCheckpoint(Math.max(checkpoint, Lineage.computeUnusedCheckpoint(nowMillis)));
     History.Builder history = state.getHeader().getHistory().toBuilder();
     history.setRestoredCut(
         Cursor.newBuilder().setClusterId(sourceClusterId).setCheckpoint(cutCheckpoint));

@@ -3,7 +3,10 @@ package io.tierflow.control.history;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.AcknowledgeRequest;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.EventConsumerRecord;
@@ -11,6 +14,7 @@ import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.MetadataOrBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -23,12 +27,6 @@ public final class HistoryRules {
   private static final int MAX_PROCESS_LEVEL_COUNT = 64;
 
   private static final long MIN_MAX_BYTES = 64 << 10;
-
-  /** More than two years of checkpoints. A cursor that is further ahead is taken as invalid. */
-  private static final long MAX_RESTORED_CHECKPOINT_COUNT = 1 << 24;
-
-  /** Covers the consumers that had read further than the one that reveals a restore. */
-  private static final long RESTORE_MARGIN_CHECKPOINT_COUNT = 1_000;
 
   private static final HistorySettings DEFAULT_SETTINGS =
       HistorySettings.newBuilder()
@@ -76,9 +74,8 @@ public final class HistoryRules {
       throws RefusalException {
     switch (operation.getOperationCase()) {
       case CONFIGURE -> changeSettings(state, operation.getConfigure());
-      case OPEN_GAP -> response.setGapCheckpoint(openGap(state, operation.getOpenGap()));
+      case OPEN_GAP -> openGap(state, operation.getOpenGap(), response);
       case ACKNOWLEDGE -> acknowledgeCursor(state, operation.getAcknowledge());
-      case CHECK_CURSOR -> checkCursor(state, operation.getCheckCursor());
       case DELETE_CONSUMER -> {
         int index = findConsumerIndex(state, operation.getDeleteConsumer());
         requireCondition(index >= 0, "no consumer has the name " + operation.getDeleteConsumer());
@@ -137,40 +134,43 @@ public final class HistoryRules {
   }
 
   /** The acknowledged cursor stays, because the consumer has not learned of the gap yet. */
-  private static long openGap(ClusterState state, HistoryOperation.OpenGap gap)
+  private static void openGap(
+      ClusterState state, HistoryOperation.OpenGap request, ControlResponse.Builder response)
       throws RefusalException {
+    MetadataOrBuilder metadata = state.getHeader();
+    Gap.Builder gap = Gap.newBuilder().setCause(request.getCause());
+    if (request.getCause() == Gap.Cause.RESTORED) {
+      Cursor cursor = request.getCursor();
+      if (Lineage.containsCursor(metadata, cursor)) {
+        return;
+      }
+      requireCondition(
+          cursor.getClusterId() == metadata.getClusterId()
+              || cursor.getClusterId() == metadata.getHistory().getRestoredCut().getClusterId(),
+          "the cursor is from a cluster that this one was not restored from");
+      Lineage.findSharedCheckpoint(metadata, cursor)
+          .ifPresentOrElse(gap::setRestoredCheckpoint, () -> gap.setCause(Gap.Cause.EXPIRED));
+    }
+    // After an expiry, some slots may have been read beyond the oldest retained event. The
+    // snapshots must follow all that the consumer has, so that gap ends at the newest checkpoint.
     long checkpoint =
-        gap.getSkipsRetainedEvents()
-            ? state.getHeader().getCheckpoint()
-            : state.getHeader().getHistory().getDeletedCheckpoint();
-    editConsumer(state, gap.getConsumer()).setRetainedCheckpoint(checkpoint);
+        gap.getCause() == Gap.Cause.EXPIRED
+            ? metadata.getCheckpoint()
+            : Math.max(metadata.getHistory().getDeletedCheckpoint(), gap.getRestoredCheckpoint());
+    editConsumer(state, request.getConsumer()).setRetainedCheckpoint(checkpoint);
     History.Builder history = state.editHeader().getHistoryBuilder();
     history
         .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint))
-        .setSnapshotConsumer(gap.getConsumer());
-    return checkpoint;
-  }
-
-  private static void checkCursor(ClusterState state, long checkpoint) throws RefusalException {
-    long current = state.getHeader().getCheckpoint();
-    requireCondition(
-        checkpoint >= 0 && checkpoint - current <= MAX_RESTORED_CHECKPOINT_COUNT,
-        "the cursor is not from this cluster");
-    if (checkpoint > current) {
-      state.editHeader().setCheckpoint(checkpoint + RESTORE_MARGIN_CHECKPOINT_COUNT);
-      History.Builder history = state.getHeader().getHistory().toBuilder();
-      state.editHeader().setHistory(EventRetention.restartEvents(state, history));
-    }
+        .setSnapshotConsumer(request.getConsumer());
+    response.setGap(gap.setCursor(Cursor.newBuilder().setCheckpoint(checkpoint)));
   }
 
   private static void acknowledgeCursor(ClusterState state, AcknowledgeRequest request)
       throws RefusalException {
     long checkpoint = request.getCursor().getCheckpoint();
     requireCondition(
-        request.getCursor().getClusterId() == state.getHeader().getClusterId()
-            && checkpoint >= 0
-            && checkpoint <= state.getHeader().getCheckpoint(),
-        "the cursor is not from this cluster");
+        Lineage.containsCursor(state.getHeader(), request.getCursor()),
+        "the cursor is not from this cluster's history");
     EventConsumerRecord.Builder consumer = editConsumer(state, request.getConsumer());
     consumer
         .setAcknowledgedCheckpoint(Math.max(consumer.getAcknowledgedCheckpoint(), checkpoint))

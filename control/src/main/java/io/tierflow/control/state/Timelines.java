@@ -1,5 +1,6 @@
 package io.tierflow.control.state;
 
+import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MetadataOrBuilder;
 import io.tierflow.protocol.schema.Timeline;
@@ -16,7 +17,11 @@ public final class Timelines {
   /** Makes the next version of {@code state} the first of the timeline {@code id}. */
   public static void beginTimeline(ClusterState state, long id) {
     Metadata.Builder header = state.editHeader();
-    header.addTimelines(Timeline.newBuilder().setFirstIndex(state.getPendingIndex()).setId(id));
+    header.addTimelines(
+        Timeline.newBuilder()
+            .setFirstIndex(state.getPendingIndex())
+            .setId(id)
+            .setInheritedCheckpoint(Lineage.getClosedCheckpoint(header)));
     if (header.getTimelinesCount() > MAX_TIMELINE_COUNT) {
       header.removeTimelines(0).setTimelinesTruncated(true);
     }

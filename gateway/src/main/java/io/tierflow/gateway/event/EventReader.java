@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.ReadRequest;
@@ -16,6 +17,7 @@ import io.tierflow.protocol.schema.EventConsumerRecord;
 import io.tierflow.protocol.schema.EventProgress;
 import io.tierflow.protocol.schema.EventQuery;
 import io.tierflow.protocol.schema.HistoryOperation;
+import io.tierflow.protocol.schema.HistoryOperation.OpenGap;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SlotAssignment;
@@ -58,8 +60,14 @@ public final class EventReader {
   private final List<Refresh> refreshes = new ArrayList<>();
   private List<SlotAssignment> slotMap = List.of();
 
-  /** Null while the control group opens a gap. */
+  /** Null from the request for a gap until the stream continues after it. */
   private @Nullable SlotProgress progress;
+
+  /** It waits until its checkpoint has closed, as that of every cursor must have. */
+  private @Nullable Gap openedGap;
+
+  /** Over all slots. */
+  private EventProgress minimum = EventProgress.getDefaultInstance();
 
   private long startCheckpoint;
   private @Nullable Gap queuedGap;
@@ -82,25 +90,18 @@ public final class EventReader {
 
   void start(ReadRequest request) {
     Metadata metadata = readers.metadata.get();
-    Cursor after = request.hasAfter() ? request.getAfter() : findAcknowledgedCursor(metadata);
-    Cursor restoredCut = metadata.getHistory().getRestoredCut();
     if (!metadata.hasHistory()) {
       failStream("This node has not heard from the control group yet", false);
-    } else if (after.getClusterId() == 0) {
-      openGap(Gap.newBuilder().setCause(Gap.Cause.NEW_CONSUMER));
-    } else if (after.getClusterId() == metadata.getClusterId()
-        && after.getCheckpoint() > metadata.getCheckpoint()) {
-      checkCursor(after.getCheckpoint());
-    } else if (after.getClusterId() == metadata.getClusterId()) {
+      return;
+    }
+    Cursor after = request.hasAfter() ? request.getAfter() : findAcknowledgedCursor(metadata);
+    if (after.getClusterId() == 0) {
+      openGap(OpenGap.newBuilder().setCause(Gap.Cause.NEW_CONSUMER));
+    } else if (Lineage.containsCursor(metadata, after)) {
       startCheckpoint = after.getCheckpoint();
       progress = new SlotProgress(startCheckpoint);
-    } else if (after.getClusterId() == restoredCut.getClusterId()) {
-      openGap(
-          Gap.newBuilder()
-              .setCause(Gap.Cause.RESTORED)
-              .setRestoredCheckpoint(restoredCut.getCheckpoint()));
     } else {
-      failStream("The cursor is from a cluster that this one was not restored from", true);
+      openGap(OpenGap.newBuilder().setCause(Gap.Cause.RESTORED).setCursor(after));
     }
     onTick();
   }
@@ -139,7 +140,7 @@ public final class EventReader {
       return;
     }
     if (cursor.hasExpired(answer)) {
-      openGap(Gap.newBuilder().setCause(Gap.Cause.EXPIRED));
+      openGap(OpenGap.newBuilder().setCause(Gap.Cause.EXPIRED));
       return;
     }
     boolean hasMore = cursor.applyAnswer(answer, progress, this::queuePage);
@@ -167,59 +168,43 @@ public final class EventReader {
   }
 
   private Cursor createCursor(long checkpoint) {
-    return Cursor.newBuilder()
-        .setClusterId(readers.metadata.get().getClusterId())
-        .setCheckpoint(checkpoint)
-        .build();
+    return Lineage.createCursor(readers.metadata.get(), checkpoint);
   }
 
-  /**
-   * After an expiry, some slots may have been read beyond the oldest retained event. The snapshots
-   * must follow all that the consumer has, so that gap ends at the newest checkpoint.
-   */
-  private void openGap(Gap.Builder gap) {
+  private void openGap(OpenGap.Builder operation) {
     progress = null;
-    HistoryOperation.OpenGap.Builder operation =
-        HistoryOperation.OpenGap.newBuilder()
-            .setConsumer(consumer)
-            .setSkipsRetainedEvents(gap.getCause() == Gap.Cause.EXPIRED);
     readers.control.submitRequest(
         ControlRequest.newBuilder()
-            .setHistory(HistoryOperation.newBuilder().setOpenGap(operation))
+            .setHistory(HistoryOperation.newBuilder().setOpenGap(operation.setConsumer(consumer)))
             .build(),
         CONTROL_TIMEOUT_MILLIS,
         response -> {
           if (response.getStatus() != ControlResponse.Status.OK) {
             failStream(
                 response.getErrorMessage(), response.getStatus() == ControlResponse.Status.REFUSED);
+          } else if (!response.hasGap()) {
+            failStream("This node had not reached the cursor yet", false);
           } else if (!isClosed) {
-            continueAfterGap(gap.setCursor(createCursor(response.getGapCheckpoint())));
+            openedGap = response.getGap();
+            continueAfterGap();
           }
         });
   }
 
-  /** Either this node is behind or the disks were restored. In both cases a later stream works. */
-  private void checkCursor(long checkpoint) {
-    readers.control.submitRequest(
-        ControlRequest.newBuilder()
-            .setHistory(HistoryOperation.newBuilder().setCheckCursor(checkpoint))
-            .build(),
-        CONTROL_TIMEOUT_MILLIS,
-        response -> {
-          boolean isRefused = response.getStatus() == ControlResponse.Status.REFUSED;
-          failStream(
-              isRefused ? response.getErrorMessage() : "This node has not reached the cursor yet",
-              isRefused);
-        });
-  }
-
-  private void continueAfterGap(Gap.Builder gap) {
+  private void continueAfterGap() {
+    if (openedGap == null || openedGap.getCursor().getCheckpoint() > getClosedCheckpoint()) {
+      return;
+    }
+    Gap.Builder gap =
+        openedGap.toBuilder().setCursor(createCursor(openedGap.getCursor().getCheckpoint()));
+    openedGap = null;
     if (queuedGap != null && queuedGap.getCause() == Gap.Cause.RESTORED) {
       // The consumer must still learn what the restore has undone.
       gap.setCause(Gap.Cause.RESTORED).setRestoredCheckpoint(queuedGap.getRestoredCheckpoint());
     }
     queuedGap = gap.build();
     resolved = sentResolved;
+    minimum = EventProgress.getDefaultInstance();
     queuedPages.clear();
     queuedBytes = 0;
     startCheckpoint = gap.getCursor().getCheckpoint();
@@ -247,14 +232,16 @@ public final class EventReader {
     }
     readers.context.loop().schedule(MILLISECONDS.toNanos(INTERVAL_MILLIS), this::onTick);
     refreshes.removeIf(refresh -> refresh.deadlineMillis() <= getNowMillis());
+    continueAfterGap();
     if (progress != null
         && startCheckpoint < readers.metadata.get().getHistory().getRestartCheckpoint()) {
-      openGap(Gap.newBuilder().setCause(Gap.Cause.EXPIRED));
+      openGap(OpenGap.newBuilder().setCause(Gap.Cause.EXPIRED));
     }
     if (progress != null && hasProgressed) {
       hasProgressed = false;
-      advanceResolved(progress.computeMinimum());
+      minimum = progress.computeMinimum();
     }
+    advanceResolved();
     if (isBatchRequested) {
       sendBatch();
     }
@@ -281,11 +268,11 @@ public final class EventReader {
     }
   }
 
-  private void advanceResolved(EventProgress minimum) {
-    if (minimum.getTimeMillis() > 0) {
+  private void advanceResolved() {
+    if (progress != null && minimum.getTimeMillis() > 0) {
       resolved =
           Resolved.newBuilder()
-              .setCursor(createCursor(minimum.getCheckpoint()))
+              .setCursor(createCursor(Math.min(minimum.getCheckpoint(), getClosedCheckpoint())))
               .setTimeMillis(Math.max(resolved.getTimeMillis(), minimum.getTimeMillis()))
               .setSnapshotCheckpoint(
                   Math.max(resolved.getSnapshotCheckpoint(), minimum.getSnapshotCheckpoint()))
@@ -338,6 +325,11 @@ public final class EventReader {
             Envelope.newBuilder()
                 .setEventQuery(cursor.beginQuery(query, leader, getNowMillis(), progress))
                 .build());
+  }
+
+  /** A partition can learn of a checkpoint before this node does. */
+  private long getClosedCheckpoint() {
+    return Lineage.getClosedCheckpoint(readers.metadata.get());
   }
 
   private long getNowMillis() {

@@ -3,6 +3,7 @@ package io.tierflow.history.index;
 import static io.tierflow.history.store.Column.CHECKPOINT;
 import static io.tierflow.history.store.Column.CLUSTER_ID;
 import static io.tierflow.history.store.Column.RESOLVED_TIME;
+import static io.tierflow.history.store.Column.TIMELINE_ID;
 import static io.tierflow.history.store.Column.USED_BYTES;
 import static io.tierflow.history.store.Column.WRITER_EPOCH;
 
@@ -141,6 +142,7 @@ public final class IndexSink implements EventSink {
     return tables
         .getStatus()
         .setNumber(CLUSTER_ID, newCursor.getClusterId())
+        .setNumber(TIMELINE_ID, newCursor.getTimelineId())
         .setNumber(CHECKPOINT, newCursor.getCheckpoint());
   }
 
@@ -177,6 +179,7 @@ public final class IndexSink implements EventSink {
     cursor =
         Cursor.newBuilder()
             .setClusterId(status.getNumber(CLUSTER_ID))
+            .setTimelineId(status.getNumber(TIMELINE_ID))
             .setCheckpoint(status.getNumber(CHECKPOINT))
             .build();
     tables.flushChanges();

@@ -44,7 +44,7 @@ final class SlotPositions {
     return true;
   }
 
-  /** The ids of different clusters have no order. */
+  /** The stream repeats what a restore has not undone, and may reuse ids of what it has. */
   void clearPositions() {
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       if (!eventIds[slot].isEmpty()) {

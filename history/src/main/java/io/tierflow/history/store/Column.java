@@ -87,6 +87,7 @@ public enum Column {
   /** Each writer increments it when it connects, which ends the previous one. */
   WRITER_EPOCH(Type.NUMBER),
   CLUSTER_ID(Type.NUMBER),
+  TIMELINE_ID(Type.NUMBER),
   /** The index has every event that was committed before this time. */
   RESOLVED_TIME(Type.NULLABLE_NUMBER),
   /** The checkpoint of the last gap. */

@@ -59,6 +59,7 @@ import static io.tierflow.history.store.Column.TAGS;
 import static io.tierflow.history.store.Column.TARGET_DEFINITION_KEY;
 import static io.tierflow.history.store.Column.TERMINATED_COUNT;
 import static io.tierflow.history.store.Column.TERMINATED_ELEMENT_IDS;
+import static io.tierflow.history.store.Column.TIMELINE_ID;
 import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 import static io.tierflow.history.store.Column.TYPE;
 import static io.tierflow.history.store.Column.UPDATE_TIME;
@@ -169,12 +170,13 @@ public enum Table {
   DEFINITION(List.of(DEFINITION_KEY), List.of(PROCESS_ID, VERSION, VERSION_TAG, NAME)),
   /** The last applied event of each slot. */
   POSITION(List.of(SLOT), List.of(EVENT_ID)),
-  /** One row. CLUSTER_ID and CHECKPOINT are the cursor. */
+  /** One row. CLUSTER_ID, TIMELINE_ID and CHECKPOINT are the cursor. */
   STATUS(
       List.of(FORMAT_VERSION),
       List.of(
           WRITER_EPOCH,
           CLUSTER_ID,
+          TIMELINE_ID,
           CHECKPOINT,
           RESOLVED_TIME,
           GAP_CHECKPOINT,

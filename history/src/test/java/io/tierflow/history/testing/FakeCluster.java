@@ -106,6 +106,8 @@ public final class FakeCluster implements EventSource {
       throw new PermanentFailureException("The cursor is from another cluster");
     } else if (after.getClusterId() != clusterId) {
       gap.setCause(Gap.Cause.RESTORED).setRestoredCheckpoint(restoredCheckpoint);
+    } else if (!after.equals(createCursor(after.getCheckpoint()))) {
+      throw new PermanentFailureException("The sink has not stored the whole cursor: " + after);
     } else if (after.getCheckpoint() < expiredCheckpoint) {
       gap.setCause(Gap.Cause.EXPIRED);
     } else {
@@ -123,7 +125,11 @@ public final class FakeCluster implements EventSource {
   }
 
   private Cursor createCursor(long checkpoint) {
-    return Cursor.newBuilder().setClusterId(clusterId).setCheckpoint(checkpoint).build();
+    return Cursor.newBuilder()
+        .setClusterId(clusterId)
+        .setTimelineId(-clusterId)
+        .setCheckpoint(checkpoint)
+        .build();
   }
 
   /** One call of Read. */

@@ -37,6 +37,14 @@ public final class CommittedEvents implements ClusterObserver {
     }
   }
 
+  /** Returns what a restore to the end of {@code checkpoint} leaves. */
+  public CommittedEvents copyUpTo(long checkpoint) {
+    CommittedEvents copy = new CommittedEvents();
+    copy.pagesByKey.putAll(pagesByKey);
+    copy.pagesByKey.values().removeIf(page -> page.getPosition().getCheckpoint() > checkpoint);
+    return copy;
+  }
+
   /** In the order of their slots and positions. */
   public Collection<StoredPage> getPages() {
     return pagesByKey.values();

@@ -155,6 +155,10 @@ public final class SimulatedConsumer {
 
   private void applyGap(Gap gap) {
     gaps.add(gap);
+    if (gap.getCause() == Gap.Cause.RESTORED) {
+      deliveries.keySet().removeIf(page -> page.getCheckpoint() > gap.getRestoredCheckpoint());
+      repairs.removeIf(repair -> repair.checkpoint() > gap.getRestoredCheckpoint());
+    }
     omissions.add(new Omission(cursor.getCheckpoint(), gap.getCursor().getCheckpoint()));
     cursor = gap.getCursor();
     pendingRepair = new Repair(cursor.getCheckpoint(), new HashSet<>());
