@@ -115,8 +115,8 @@ record DefinitionRoutes(DefinitionQueries definitions) {
 
   private static <T> Predicate<T> takeCondition(
       JsonBody filter, String name, Function<T, String> field) {
-    List<String> alternatives = filter.takeAlternatives(name);
-    return item -> alternatives.isEmpty() || alternatives.contains(field.apply(item));
+    Predicate<String> test = filter.takeTextTest(name);
+    return item -> test.test(field.apply(item));
   }
 
   private static Comparator<ProcessVersion> takeOrder(JsonBody body) {

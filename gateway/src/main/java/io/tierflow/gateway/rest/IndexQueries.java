@@ -35,6 +35,22 @@ public final class IndexQueries {
         createItemRoute(queries, "/incidents", Entity.INCIDENT),
         queries.createRoute(
             "POST",
+            "/process-instances/{}/incidents/search",
+            call ->
+                createQuery(
+                    startQuery(Kind.SEARCH_CALL_TREE, call.getBody())
+                        .setEntity(Entity.INCIDENT)
+                        .setKey(RestCalls.getPathKey(call)))),
+        queries.createRoute(
+            "POST",
+            "/process-definitions/statistics/process-instances",
+            call -> createQuery(startQuery(Kind.COUNT_BY_PROCESS, call.getBody()))),
+        queries.createRoute(
+            "POST",
+            "/process-definitions/statistics/process-instances-by-version",
+            call -> createQuery(startQuery(Kind.COUNT_BY_VERSION, call.getBody()))),
+        queries.createRoute(
+            "POST",
             "/process-definitions/{}/statistics/element-instances",
             call ->
                 createQuery(

@@ -13,6 +13,7 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.InvalidRequestException;
+import io.tierflow.protocol.Wildcards;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +127,36 @@ final class JsonBody {
         name, !alternatives.isEmpty(), "a string, or an object with $eq or a non-empty $in");
     Stream.of("$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
     return alternatives;
+  }
+
+  /** Returns the test of a condition with any of the operators for text. An absent value is "". */
+  Predicate<String> takeTextTest(String name) {
+    byte[] value = unreadFields.get(name);
+    if (value == null || value[0] != '{') {
+      return value == null ? _ -> true : takeString(name)::equals;
+    }
+    JsonBody operators = takeObject(name);
+    operators.isFilter = true;
+    Stream.of("$in", "$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
+    requireType(name, !operators.unreadFields.isEmpty(), "a string, or an object with an operator");
+    Predicate<String> test = _ -> true;
+    for (String operator : List.copyOf(operators.unreadFields.keySet())) {
+      test = test.and(operators.takeOperator(operator));
+    }
+    return test;
+  }
+
+  private Predicate<String> takeOperator(String operator) {
+    return switch (operator) {
+      case "$eq" -> takeString(operator)::equals;
+      case "$neq" -> Predicate.not(takeString(operator)::equals);
+      case "$in" -> Set.copyOf(takeStrings(operator))::contains;
+      case "$notIn" -> Predicate.not(Set.copyOf(takeStrings(operator))::contains);
+      case "$exists" -> takeBoolean(operator) ? Predicate.not(String::isEmpty) : String::isEmpty;
+      case "$like" -> new Wildcards(Checks.checkLength(prefix + operator, takeString(operator)));
+      default ->
+          throw new InvalidRequestException("The field " + prefix + operator + " is not supported");
+    };
   }
 
   /** Returns the only item of an array of objects, or null if the array is absent or empty. */

@@ -9,7 +9,6 @@ import static io.tierflow.history.store.Column.WRITER_EPOCH;
 
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Row;
-import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.Schema;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
@@ -41,7 +40,7 @@ public final class IndexSink implements EventSink {
     this.database = database;
     this.session = new Session(database.openWriter());
     this.limits = limits;
-    this.tables = new Tables(new RowCache(session));
+    this.tables = new Tables(session);
     this.gaps = new Gaps(tables);
   }
 

@@ -13,15 +13,18 @@ import static io.tierflow.history.store.Column.SCOPE_KEY;
 import static io.tierflow.history.store.Column.STATE;
 import static io.tierflow.history.store.Column.TERMINATED_COUNT;
 import static io.tierflow.history.store.Column.USED_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Row;
 import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.RowCache.RowId;
 import io.tierflow.history.store.Schema;
+import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
+import io.tierflow.protocol.event.Level;
 import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +38,12 @@ final class Tables {
 
   private static final int ROWS_PER_DELETION = 1024;
 
+  private final Session session;
   private final RowCache rows;
 
-  Tables(RowCache rows) {
-    this.rows = rows;
+  Tables(Session session) {
+    this.session = session;
+    this.rows = new RowCache(session);
   }
 
   RowCache getRows() {
@@ -58,6 +63,9 @@ final class Tables {
   }
 
   void flushChanges() throws SQLException {
+    for (RowCache.Update instance : rows.findUpdates(Table.INSTANCE, STATE)) {
+      regroupElements(instance.stored(), instance.current());
+    }
     for (Table table : Table.values()) {
       rows.flushTable(table, this::countRow);
     }
@@ -118,7 +126,9 @@ final class Tables {
     getStatus().addNumber(USED_BYTES, sign * row.estimateBytes());
     switch (row.getTable()) {
       case TOKEN ->
-          getElementTotal(row, row.getKey())
+          rows.getOrCreateRow(
+                  Table.ELEMENT_TOTAL, new RowId(row.getNumber(DEFINITION_KEY), row.getKey()))
+              .setText(ELEMENT_ID, row.getText(ELEMENT_ID))
               .addNumber(INSTANCE_COUNT, sign)
               .addNumber(ACTIVE_COUNT, sign * row.getNumber(ACTIVE_COUNT));
       case ELEMENT -> countElement(row, sign);
@@ -129,17 +139,49 @@ final class Tables {
   }
 
   private void countElement(Row element, int sign) throws SQLException {
-    String state = element.getText(STATE);
-    if (!state.equals(ACTIVE)) {
-      getElementTotal(element, StoredText.hashText(element.getText(ELEMENT_ID)))
-          .addNumber(state.equals("COMPLETED") ? COMPLETED_COUNT : TERMINATED_COUNT, sign);
+    if (!element.getText(STATE).equals(ACTIVE)) {
+      getEndedTotal(
+              element.getNumber(DEFINITION_KEY),
+              element.getText(ELEMENT_ID),
+              findInstance(element.getOwnerKey()))
+          .addNumber(getEndedColumn(element.getText(STATE)), sign);
     }
   }
 
-  private Row getElementTotal(Row row, long elementHash) throws SQLException {
-    long definitionKey = row.getNumber(DEFINITION_KEY);
-    return rows.getOrCreateRow(Table.ELEMENT_TOTAL, new RowId(definitionKey, elementHash))
-        .setText(ELEMENT_ID, row.getText(ELEMENT_ID));
+  /** The stored elements count for their instance's new state, before any of them is flushed. */
+  private void regroupElements(Row oldInstance, @Nullable Row newInstance) throws SQLException {
+    if (oldInstance.getNumber(LEVEL) < Level.ELEMENTS_VALUE) {
+      return;
+    }
+    Sql query =
+        Sql.formatSql(
+            "SELECT definition_key, element_id, state, count(*) FROM %s WHERE %s AND state <> 'ACTIVE' GROUP BY 1, 2, 3",
+            Table.ELEMENT, Sql.createSql("instance_key = ?", oldInstance.getKey()));
+    for (List<@Nullable Object> group : session.queryValues(query)) {
+      long definitionKey = (Long) requireNonNull(group.get(0));
+      String elementId = (String) requireNonNull(group.get(1));
+      Column column = getEndedColumn((String) requireNonNull(group.get(2)));
+      long count = (Long) requireNonNull(group.get(3));
+      getEndedTotal(definitionKey, elementId, oldInstance).addNumber(column, -count);
+      getEndedTotal(definitionKey, elementId, newInstance).addNumber(column, count);
+    }
+  }
+
+  /**
+   * The elements of a deleted instance have a group without a state, until they are deleted too.
+   */
+  private Row getEndedTotal(long definitionKey, String elementId, @Nullable Row instance)
+      throws SQLException {
+    String state = instance == null ? "" : instance.getText(STATE);
+    return rows.getOrCreateRow(
+            Table.ENDED_ELEMENT_TOTAL,
+            new RowId(definitionKey, StoredText.hashText(state + " " + elementId)))
+        .setText(ELEMENT_ID, elementId)
+        .setText(STATE, state);
+  }
+
+  private static Column getEndedColumn(String elementState) {
+    return elementState.equals("COMPLETED") ? COMPLETED_COUNT : TERMINATED_COUNT;
   }
 
   private void countIncident(Row incident, int sign) throws SQLException {

@@ -40,18 +40,24 @@ final class Ordering {
       if (field == null || field.type() == Field.Type.LIST || field.type() == Field.Type.MAP) {
         throw createRefusal(sort.getPath("field") + " is not a field that can be sorted");
       }
-      String order = requireNonNullElse(sort.takeString("order"), "ASC");
-      isDescending = order.equalsIgnoreCase("DESC");
-      requireCondition(
-          isDescending || order.equalsIgnoreCase("ASC"),
-          sort.getPath("order") + " must be ASC or DESC");
-      sort.rejectUnreadValues();
+      isDescending = takeIsDescending(sort);
       addTerm(field, isDescending);
     }
     // In the direction of the last field, so that one scan of an index gives the whole order.
     for (Field field : entity.getKeyFields()) {
       addTerm(field, isDescending);
     }
+  }
+
+  /** Call it after taking the field of {@code sort}. */
+  static boolean takeIsDescending(RequestObject sort) {
+    String order = requireNonNullElse(sort.takeString("order"), "ASC");
+    boolean isDescending = order.equalsIgnoreCase("DESC");
+    requireCondition(
+        isDescending || order.equalsIgnoreCase("ASC"),
+        sort.getPath("order") + " must be ASC or DESC");
+    sort.rejectUnreadValues();
+    return isDescending;
   }
 
   private void addTerm(Field field, boolean isDescending) {

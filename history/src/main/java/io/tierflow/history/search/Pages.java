@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one page of a search. */
 final class Pages {
   static final int MAX_LIMIT = 1000;
-  private static final int DEFAULT_LIMIT = 100;
+  static final int DEFAULT_LIMIT = 100;
 
   private final Entity entity;
   private final Ordering ordering;

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,42 @@ public final class Searches {
 
   /** POST /v2/ENTITIES/search. */
   public ObjectNode searchItems(Entity entity, byte[] body) {
+    return searchItems(entity, body, List.of());
+  }
+
+  /**
+   * POST /v2/process-instances/KEY/ENTITIES/search. It includes the instances that it has called.
+   */
+  public ObjectNode searchCallTree(Entity entity, long instanceKey, byte[] body) {
+    getItem(Entity.PROCESS_INSTANCE, instanceKey);
+    Sql test =
+        Sql.formatSql(
+            "instance_key IN (WITH RECURSIVE tree AS (SELECT instance_key FROM %s WHERE %s UNION ALL SELECT called.instance_key FROM %s AS called JOIN tree ON called.parent_instance_key = tree.instance_key) SELECT instance_key FROM tree)",
+            Table.INSTANCE, Sql.createSql("instance_key = ?", instanceKey), Table.INSTANCE);
+    Sql candidates = Sql.formatSql("%s AS item WHERE %s", entity.getTable(), test);
+    return searchItems(
+        entity, body, List.of(new Condition(test, test, candidates, null, false, null)));
+  }
+
+  /** POST /v2/process-definitions/statistics/process-instances, or the same with -by-version. */
+  public ObjectNode countRunningInstances(boolean isByVersion, byte[] body) {
     RequestObject request = RequestObject.parseBody(body);
-    Filter filter = FilterParser.parseFilter(entity, database, request.takeObject("filter"));
+    Filter filter =
+        FilterParser.parseFilter(Entity.PROCESS_INSTANCE, database, request.takeObject("filter"));
+    ProcessStatistics statistics = new ProcessStatistics(isByVersion, filter, request);
+    request.rejectUnreadValues();
+    return runInSnapshot((session, coverage) ->
+        statistics
+            .readPage(session)
+            .set("index", coverage.describeCoverage(filter, Level.INSTANCES, true)));
+  }
+
+  private ObjectNode searchItems(Entity entity, byte[] body, List<Condition> scope) {
+    RequestObject request = RequestObject.parseBody(body);
+    Filter parsed = FilterParser.parseFilter(entity, database, request.takeObject("filter"));
+    Filter filter =
+        new Filter(
+            Stream.concat(scope.stream(), parsed.conditions().stream()).toList(), parsed.level());
     Pages pages = new Pages(entity, request);
     request.rejectUnreadValues();
     return runInSnapshot((session, coverage) -> {
@@ -94,8 +129,8 @@ public final class Searches {
   public IndexSummary summarizeIndex(int maxProcessCount) {
     Sql query =
         Sql.formatSql(
-            "SELECT process_id, sum(instance_count), sum(instance_count * incident_count) FROM %s JOIN %s USING (definition_key) WHERE state = 'ACTIVE' GROUP BY process_id ORDER BY 2 DESC, 1 LIMIT %s",
-            Table.INSTANCE_TOTAL, Table.DEFINITION, maxProcessCount);
+            "SELECT process_id, failed_count + other_count, failed_count FROM %s ORDER BY 2 DESC, 1 LIMIT %s",
+            ProcessStatistics.selectGroups(false, Sql.TRUE), maxProcessCount);
     return runInSnapshot((session, coverage) ->
         coverage.createSummary(
             session.queryValues(query).stream()

@@ -82,9 +82,10 @@ final class Totals {
             ? formatSql("%s WHERE %s AND %s", TOKEN_TOTALS, scope, filter.toSql())
             : formatSql("%s AS counted WHERE %s", Table.TOKEN, rowTest);
     Sql ended =
-        isDefinition && filter.conditions().isEmpty()
+        isDefinition && filter.readsOnly(Set.of(Column.STATE))
             ? formatSql(
-                "completed_count, terminated_count, 0 FROM %s WHERE %s", Table.ELEMENT_TOTAL, scope)
+                "completed_count, terminated_count, 0 FROM %s AS item WHERE %s AND %s",
+                Table.ENDED_ELEMENT_TOTAL, scope, filter.toSql())
             : formatSql(
                 "CASE state WHEN 'COMPLETED' THEN 1 ELSE 0 END, CASE state WHEN 'TERMINATED' THEN 1 ELSE 0 END, 0 FROM %s AS counted WHERE %s",
                 Table.ELEMENT, rowTest);

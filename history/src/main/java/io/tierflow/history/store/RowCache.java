@@ -29,6 +29,9 @@ public final class RowCache {
     void countRow(Row row, int sign) throws SQLException;
   }
 
+  /** A stored row, and its unflushed values, which are null after its deletion. */
+  public record Update(Row stored, @Nullable Row current) {}
+
   private static final class Entry {
     final @Nullable Row stored;
     @Nullable Row current;
@@ -124,6 +127,22 @@ public final class RowCache {
 
   public void deleteRow(Row row) throws SQLException {
     getEntry(row.getTable(), new RowId(row.getOwnerKey(), row.getKey())).current = null;
+  }
+
+  /** Returns the stored rows of {@code table} that are deleted or have another {@code column}. */
+  public List<Update> findUpdates(Table table, Column column) {
+    List<Update> updates = new ArrayList<>();
+    for (Owner owner : ownersByTable.getOrDefault(table, new TreeMap<>()).values()) {
+      for (Entry entry : owner.entries.values()) {
+        if (entry.stored != null
+            && (entry.current == null
+                || !Objects.equals(
+                    entry.stored.getValue(column), entry.current.getValue(column)))) {
+          updates.add(new Update(entry.stored, entry.current));
+        }
+      }
+    }
+    return updates;
   }
 
   /** Writes and forgets the rows of {@code table}. The listener may change rows of other tables. */

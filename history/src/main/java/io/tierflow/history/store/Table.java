@@ -163,10 +163,13 @@ public enum Table {
   /** Groups of instances. INCIDENT_COUNT is 0, or 1 for any greater number. */
   INSTANCE_TOTAL(
       List.of(DEFINITION_KEY, GROUP_HASH), List.of(STATE, LEVEL, INCIDENT_COUNT, INSTANCE_COUNT)),
-  /** INSTANCE_COUNT and ACTIVE_COUNT summarize TOKEN, and the other counts ELEMENT. */
+  /** Summarizes TOKEN. */
   ELEMENT_TOTAL(
-      List.of(DEFINITION_KEY, ELEMENT_HASH),
-      List.of(ELEMENT_ID, INSTANCE_COUNT, ACTIVE_COUNT, COMPLETED_COUNT, TERMINATED_COUNT)),
+      List.of(DEFINITION_KEY, ELEMENT_HASH), List.of(ELEMENT_ID, INSTANCE_COUNT, ACTIVE_COUNT)),
+  /** Groups of the ended rows of ELEMENT. STATE is that of their instances. */
+  ENDED_ELEMENT_TOTAL(
+      List.of(DEFINITION_KEY, GROUP_HASH),
+      List.of(ELEMENT_ID, STATE, COMPLETED_COUNT, TERMINATED_COUNT)),
   DEFINITION(List.of(DEFINITION_KEY), List.of(PROCESS_ID, VERSION, VERSION_TAG, NAME)),
   /** The last applied event of each slot. */
   POSITION(List.of(SLOT), List.of(EVENT_ID)),

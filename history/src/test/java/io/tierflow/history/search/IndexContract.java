@@ -3,6 +3,8 @@ package io.tierflow.history.search;
 import static io.tierflow.history.search.HistoryModel.INSTANCE_KEY;
 import static io.tierflow.history.search.HistoryModel.MAPPER;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +104,78 @@ public abstract class IndexContract {
     cluster.runCheckpoints(12);
     copyEvents(cluster, NO_LIMITS, new Random(seed));
     assertHasAllEvents(cluster);
+  }
+
+  @Test
+  void countsRunningInstancesByProcessAndByVersion() throws Exception {
+    HistoryModel model = copyRandomRun();
+    List<ObjectNode> running =
+        model.findItems(Entity.PROCESS_INSTANCE, item -> item.get("endDate").isNull());
+    byte[] body =
+        "{\"sort\": [{\"field\": \"activeInstancesWithIncidentCount\", \"order\": \"DESC\"}]}"
+            .getBytes(UTF_8);
+
+    for (String group : List.of("processDefinitionId", "processDefinitionKey")) {
+      JsonNode answer = searches.countRunningInstances(group.endsWith("Key"), body);
+
+      Map<JsonNode, List<ObjectNode>> expected =
+          running.stream().collect(groupingBy(item -> item.get(group)));
+      assertThat(answer.at("/page/totalItems").asInt()).isEqualTo(expected.size()).isGreaterThan(1);
+      assertThat(answer.get("items"))
+          .hasSize(expected.size())
+          .allSatisfy(item -> {
+            List<ObjectNode> instances = expected.get(item.get(group));
+            long failedCount =
+                instances.stream()
+                    .filter(instance -> instance.get("hasIncident").asBoolean())
+                    .count();
+            assertThat(item.get("activeInstancesWithIncidentCount").asLong())
+                .isEqualTo(failedCount);
+            assertThat(item.get("activeInstancesWithoutIncidentCount").asLong())
+                .isEqualTo(instances.size() - failedCount);
+          })
+          .map(item -> -item.get("activeInstancesWithIncidentCount").asLong())
+          .isSorted();
+    }
+  }
+
+  @Test
+  void findsTheIncidentsOfAnInstanceAndOfThoseThatItCalled() throws Exception {
+    HistoryModel model = copyRandomRun();
+    Map<JsonNode, JsonNode> parentByKey =
+        model.findItems(Entity.PROCESS_INSTANCE, _ -> true).stream()
+            .collect(
+                toMap(
+                    item -> item.get("processInstanceKey"),
+                    item -> item.get("parentProcessInstanceKey")));
+    int calledCount = 0;
+
+    for (JsonNode key : parentByKey.keySet()) {
+      List<ObjectNode> expected =
+          model.findItems(
+              Entity.INCIDENT,
+              item ->
+                  Stream.iterate(
+                          item.get("processInstanceKey"),
+                          parentByKey::containsKey,
+                          parentByKey::get)
+                      .anyMatch(key::equals));
+      assertThat(searches.searchCallTree(Entity.INCIDENT, key.asLong(), new byte[0]).get("items"))
+          .containsExactlyInAnyOrderElementsOf(expected);
+      calledCount +=
+          expected.stream().anyMatch(item -> !item.get("processInstanceKey").equals(key)) ? 1 : 0;
+    }
+
+    assertThat(calledCount).isPositive();
+    assertThatThrownBy(() -> searches.searchCallTree(Entity.INCIDENT, 1, new byte[0]))
+        .hasMessageContaining("no process instance");
+  }
+
+  private HistoryModel copyRandomRun() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
+    cluster.runCheckpoints(16);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    return new HistoryModel(cluster.getEvents());
   }
 
   @ParameterizedTest
@@ -364,11 +439,15 @@ public abstract class IndexContract {
   }
 
   private void assertCountsEqualItems() throws SQLException {
-    // A filter that matches every instance, but that no table of totals can answer.
-    byte[] allInstances = "{\"filter\": {\"startDate\": {\"$exists\": true}}}".getBytes(UTF_8);
-    for (int definitionKey = 1; definitionKey <= 4; definitionKey++) {
-      assertThat(searches.countDefinitionElements(definitionKey, new byte[0]).get("items"))
-          .isEqualTo(searches.countDefinitionElements(definitionKey, allInstances).get("items"));
+    for (String state : List.of("null", "\"ACTIVE\"", "\"COMPLETED\"", "\"TERMINATED\"")) {
+      String request = "{\"filter\": {\"state\": " + state + ", \"startDate\": %s}}";
+      byte[] fromTotals = request.formatted("null").getBytes(UTF_8);
+      // This condition matches every instance, but no table of totals can answer it.
+      byte[] fromRows = request.formatted("{\"$exists\": true}").getBytes(UTF_8);
+      for (int definitionKey = 1; definitionKey <= 4; definitionKey++) {
+        assertThat(searches.countDefinitionElements(definitionKey, fromTotals).get("items"))
+            .isEqualTo(searches.countDefinitionElements(definitionKey, fromRows).get("items"));
+      }
     }
     try (Session session = new Session(database.openReader(TIMEOUT))) {
       assertThat(session.queryNumber(Sql.formatSql("SELECT used_bytes FROM %s", Table.STATUS), 0))

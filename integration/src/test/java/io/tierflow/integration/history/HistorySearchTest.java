@@ -78,6 +78,18 @@ class HistorySearchTest extends ClusterTest {
         assertThat(client.newProcessDefinitionElementStatisticsRequest(definitionKey).execute())
             .map(count -> tuple(count.getElementId(), count.getActive()))
             .containsExactly(tuple("customs", 3L), tuple("delivered", 2L)));
+    assertThat(client.newProcessDefinitionInstanceStatisticsRequest().execute().items())
+        .map(count ->
+            tuple(count.getProcessDefinitionId(), count.getActiveInstancesWithoutIncidentCount()))
+        .contains(tuple(processId, 5L));
+    assertThat(
+            client
+                .newProcessDefinitionInstanceVersionStatisticsRequest(processId)
+                .execute()
+                .items())
+        .map(count ->
+            tuple(count.getProcessDefinitionKey(), count.getActiveInstancesWithoutIncidentCount()))
+        .containsExactly(tuple(definitionKey, 5L));
     assertThat(runCommand("instance", "list", "--process", processId, "--element", "customs"))
         .hasLineCount(3)
         .contains("" + waitingKeys.getFirst());
@@ -145,6 +157,13 @@ class HistorySearchTest extends ClusterTest {
         .containsExactlyInAnyOrder("start", "customs", "delivered", "end");
     assertThat(client.newIncidentGetRequest(incidentKey).execute().getState())
         .isEqualTo(IncidentState.RESOLVED);
+    assertThat(
+            client
+                .newIncidentsByProcessInstanceSearchRequest(key)
+                .execute()
+                .singleItem()
+                .getIncidentKey())
+        .isEqualTo(incidentKey);
     assertThat(
             client
                 .newJobSearchRequest()
@@ -229,6 +248,17 @@ class HistorySearchTest extends ClusterTest {
                 .singleItem()
                 .getProcessDefinitionKey())
         .isEqualTo(keys.getLast());
+    assertThat(
+            client
+                .newProcessDefinitionSearchRequest()
+                .filter(filter ->
+                    filter
+                        .processDefinitionId(id -> id.like(processId + "*").neq("other"))
+                        .name(name -> name.like("*b?hr*")))
+                .execute()
+                .items())
+        .map(ProcessDefinition::getName)
+        .containsExactly("Gebühr €");
     assertThat(client.newProcessDefinitionGetRequest(keys.get(1)).execute().getName())
         .isEqualTo("Gebühr €");
     assertThat(client.newProcessDefinitionGetXmlRequest(keys.get(1)).execute())

@@ -83,6 +83,10 @@ record IndexSearches(Searches searches, Refresher refresher, Executor pool) {
       case COUNT_DEFINITION_ELEMENTS ->
           searches.countDefinitionElements(query.getKey(), query.getBody().toByteArray());
       case COUNT_INSTANCE_ELEMENTS -> searches.countInstanceElements(query.getKey());
+      case SEARCH_CALL_TREE ->
+          searches.searchCallTree(entity, query.getKey(), query.getBody().toByteArray());
+      case COUNT_BY_PROCESS -> searches.countRunningInstances(false, query.getBody().toByteArray());
+      case COUNT_BY_VERSION -> searches.countRunningInstances(true, query.getBody().toByteArray());
       case UNRECOGNIZED -> throw new IllegalArgumentException("The kind of search is unknown");
     };
   }

@@ -77,7 +77,10 @@ enum Permission {
     if (!method.equals("POST")) {
       return Set.of("GET", "HEAD", "OPTIONS").contains(method) ? READ_INSTANCES : CHANGE_INSTANCES;
     }
-    if (path.endsWith("/search") || path.endsWith("/statistics/element-instances")) {
+    if (path.endsWith("/search")
+        || path.endsWith("/statistics/element-instances")
+        || path.endsWith("/statistics/process-instances")
+        || path.endsWith("/statistics/process-instances-by-version")) {
       return READ_INSTANCES;
     }
     return switch (path) {

@@ -63,6 +63,8 @@ class AccessControlTest {
   @CsvSource({
     "POST, /v2/incidents/search, READ_INSTANCES",
     "POST, /v2/process-definitions/1/statistics/element-instances, READ_INSTANCES",
+    "POST, /v2/process-definitions/statistics/process-instances, READ_INSTANCES",
+    "POST, /v2/process-definitions/statistics/process-instances-by-version, READ_INSTANCES",
     "POST, /v2/jobs/1/completion, RUN_INSTANCES",
     "POST, /v2/process-instances/search/cancellation, CHANGE_INSTANCES",
     "PATCH, /v2/jobs/search, CHANGE_INSTANCES",
