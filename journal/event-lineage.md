@@ -23,6 +23,7 @@ its checkpoint had closed by that timeline's end. A backup's cut is the start of
 - A gap could end at the open checkpoint. Such a cursor is equal to one of the abandoned history that had seen that checkpoint close. A stream now waits until its gap's checkpoint has closed.
 - A partition can know a checkpoint before the reader's node does. That cursor would have looked abandoned after the next election, so the reader limits it to its own metadata.
 - A cursor of an unknown timeline does not say where the histories parted. The timelines since the restore have skipped its checkpoint, so it is the end of the last one that began before it.
+- A source whose clocks were two hours ahead had used the checkpoints that its restored cluster took from the right time, which an existing test showed. A restored cluster now adds the time of its restore to its clock.
 
 ## Limits
 

@@ -50,7 +50,7 @@ final class CheckpointCounter {
     findSkipTime()
         .ifPresent(nowMillis -> {
           header.setCheckpoint(
-              Math.max(header.getCheckpoint(), Lineage.computeUnusedCheckpoint(nowMillis)));
+              Math.max(header.getCheckpoint(), Lineage.computeUnusedCheckpoint(header, nowMillis)));
           header.getTimelinesBuilderList().getLast().setFirstCheckpoint(header.getCheckpoint());
         });
     millisSinceRaise = 0;

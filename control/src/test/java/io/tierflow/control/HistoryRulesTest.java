@@ -110,7 +110,7 @@ class HistoryRulesTest {
 
     assertThat(gap.getCause()).isEqualTo(Gap.Cause.RESTORED);
     assertThat(gap.getRestoredCheckpoint()).isEqualTo(40);
-    assertThat(gap.getCursor().getCheckpoint()).isEqualTo(1_000);
+    assertThat(gap.getCursor().getCheckpoint()).isEqualTo(2_000);
     assertThatThrownBy(() -> openGapAfter(cursor.setClusterId(9).build()))
         .hasMessageContaining("not restored from");
   }

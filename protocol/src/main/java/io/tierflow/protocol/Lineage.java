@@ -19,10 +19,12 @@ public final class Lineage {
 
   /**
    * Returns a checkpoint that no history had reached before {@code nowMillis}. Continuing from it
-   * keeps the ids of events unique, although a cluster cannot tell whether it was restored.
+   * keeps the ids of events unique, although a cluster cannot tell whether its disks were restored.
+   * The time of a backup's restore is added, because the source's clocks may have been ahead.
    */
-  public static long computeUnusedCheckpoint(long nowMillis) {
-    return Math.min(nowMillis, Keys.MAX_RESTORE_MILLIS) / MILLIS_PER_CHECKPOINT;
+  public static long computeUnusedCheckpoint(MetadataOrBuilder metadata, long nowMillis) {
+    return (Math.min(nowMillis, Keys.MAX_RESTORE_MILLIS) + metadata.getHistory().getRestoreMillis())
+        / MILLIS_PER_CHECKPOINT;
   }
 
   /** Returns the newest checkpoint that a cursor from {@code metadata} may have. */

@@ -148,6 +148,8 @@ class BackupLifecycleTest {
       return name.endsWith("base") || name.endsWith("log");
     });
     String backupId = backups.startBackup(BackupScenario.SETTINGS);
+    scenario.cluster.waitUntil(
+        "the first attempt", () -> !attemptNames.isEmpty(), Scenario.TIMEOUT);
     for (int value = 1; value <= 80; value++) {
       ObjectNode variables =
           Commands.createVariables("").put("value", value).put("text", "a".repeat(1 << 20) + value);

@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,13 +41,15 @@ public final class EventRetention {
    */
   public static void recordRestore(
       ClusterState state, long sourceClusterId, long cutCheckpoint, long nowMillis) {
-    long checkpoint = Math.max(state.getHeader().getCheckpoint(), cutCheckpoint);
-    state
-        .editHeader()
-        .setCheckpoint(Math.max(checkpoint, Lineage.computeUnusedCheckpoint(nowMillis)));
-    History.Builder history = state.getHeader().getHistory().toBuilder();
-    history.setRestoredCut(
-        Cursor.newBuilder().setClusterId(sourceClusterId).setCheckpoint(cutCheckpoint));
+    Metadata.Builder header = state.editHeader();
+    header
+        .getHistoryBuilder()
+        .setRestoreMillis(nowMillis)
+        .setRestoredCut(
+            Cursor.newBuilder().setClusterId(sourceClusterId).setCheckpoint(cutCheckpoint));
+    long checkpoint = Math.max(header.getCheckpoint(), cutCheckpoint);
+    header.setCheckpoint(Math.max(checkpoint, Lineage.computeUnusedCheckpoint(header, nowMillis)));
+    History.Builder history = header.getHistory().toBuilder();
     state.editHeader().setHistory(restartEvents(state, history));
   }
 
