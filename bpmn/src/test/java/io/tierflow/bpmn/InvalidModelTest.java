@@ -37,14 +37,35 @@ class InvalidModelTest {
             createElement(
                 "task",
                 "x",
+                "<zeebe:executionListeners><zeebe:executionListener eventType='start' type='t' retries='many'/></zeebe:executionListeners>",
+                ""),
+            "'many'"),
+        Arguments.of(
+            createElement(
+                "exclusiveGateway",
+                "x",
+                "<zeebe:executionListeners><zeebe:executionListener eventType='end' type='t'/></zeebe:executionListeners>",
+                ""),
+            "exclusiveGateway 'x': Execution listeners of type 'end' are not supported"),
+        Arguments.of(
+            createElement(
+                "startEvent",
+                "x",
                 "<zeebe:executionListeners><zeebe:executionListener eventType='start' type='t'/></zeebe:executionListeners>",
                 ""),
-            "task 'x': zeebe:executionListeners is not supported"),
+            "startEvent 'x': Execution listeners of type 'start' are not supported"),
         Arguments.of(
             createElement(
                 "userTask",
                 "x",
-                "<zeebe:userTask/><zeebe:taskListeners><zeebe:taskListener eventType='creating' type='t'/></zeebe:taskListeners>",
+                "<zeebe:userTask/><zeebe:taskListeners><zeebe:taskListener eventType='canceling' type='t'/></zeebe:taskListeners>",
+                ""),
+            "userTask 'x': a zeebe:taskListener with the eventType 'canceling' is not supported"),
+        Arguments.of(
+            createElement(
+                "userTask",
+                "x",
+                "<zeebe:taskListeners><zeebe:taskListener eventType='creating' type='t'/></zeebe:taskListeners>",
                 ""),
             "userTask 'x': zeebe:taskListeners is not supported"),
         Arguments.of(

@@ -83,6 +83,17 @@ final class Models {
     return "<zeebe:taskDefinition type='" + type + "'/>";
   }
 
+  /** Each listener has the form "eventType jobType". {@code kind} is "execution" or "task". */
+  static String createListeners(String kind, String... listeners) {
+    return Arrays.stream(listeners)
+        .map(listener -> listener.split(" ", 2))
+        .map(parts ->
+            "<zeebe:%sListener eventType='%s' type='%s'/>".formatted(kind, parts[0], parts[1]))
+        .collect(
+            Collectors.joining(
+                "", "<zeebe:" + kind + "Listeners>", "</zeebe:" + kind + "Listeners>"));
+  }
+
   static String createScript(String id, String variable, String expression, String... children) {
     String script =
         "<zeebe:script expression='%s' resultVariable='%s'/>".formatted(expression, variable);

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +49,7 @@ class RandomModelTest {
   private static final int MAX_COMMAND_COUNT = 25;
   private static final int MODELS_PER_CLUSTER = 50;
   private static final String REFERENCE_CHECK = "the observation that the reference must allow";
+  private static final String LISTENER_TYPE = "listener";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Test
@@ -78,6 +80,42 @@ class RandomModelTest {
     assertThat(unfinishedCount)
         .as("models with too many orders of steps")
         .isLessThan(SEED_COUNT / 5 + 1);
+  }
+
+  /** The reference has no listeners. Those that set nothing may change only the order of steps. */
+  @Test
+  void listenersWithoutVariablesChangeNoResult() {
+    List<ObservedEngine> engines =
+        List.of(new ObservedEngine(1, WorkBudget.DEFAULT_LIMIT), new ObservedEngine(1, 1));
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 3; seed++) {
+      Random random = new Random(seed);
+      ModelRun run = new ModelRun(seed, engines, xml -> addListeners(xml, random));
+      try {
+        run.compareEngines();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError(
+            "Seed %d failed after %s in%n%s".formatted(seed, run.commands, run.xml), e);
+      }
+    }
+    assertThat(engines.getFirst().listenerCount).isGreaterThan(SEED_COUNT / 3);
+    engines.forEach(engine -> engine.client.cluster.assertNoRecordRemains());
+  }
+
+  private static String addListeners(String xml, Random random) {
+    return Pattern.compile(
+            "<(\\w+Task|subProcess|callActivity|\\w+Gateway) [^>]*><extensionElements>")
+        .matcher(xml)
+        .replaceAll(match -> {
+          List<String> listeners = new ArrayList<>();
+          if (random.nextBoolean()) {
+            listeners.add("start " + LISTENER_TYPE);
+          }
+          if (random.nextBoolean() && !match.group(1).endsWith("Gateway")) {
+            listeners.add("end " + LISTENER_TYPE);
+          }
+          return match.group()
+              + Models.createListeners("execution", listeners.toArray(String[]::new));
+        });
   }
 
   /** The engine gets an edited model, and so behaves like one with a defect. */
@@ -225,6 +263,7 @@ class RandomModelTest {
     final Map<Job, LeasedJob> leasedJobs = new HashMap<>();
 
     long instanceKey;
+    int listenerCount;
 
     ObservedEngine(long seed, int workLimit) {
       client = new TestClient(new MemoryCluster(seed));
@@ -234,8 +273,10 @@ class RandomModelTest {
 
     /** Lets the last command finish and all leases expire, and then leases every job again. */
     Observation observeInstance() {
-      client.cluster.waitUntil(
-          () -> !client.cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
+      do {
+        client.cluster.waitUntil(
+            () -> !client.cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
+      } while (tryCompleteListeners());
       Response response = client.queryInstance(instanceKey);
       boolean isRunning = response.getStatus() == Response.Status.OK;
       InstanceView view =
@@ -257,6 +298,18 @@ class RandomModelTest {
           parseJson(view.getVariables()),
           jobs,
           isRunning ? listIncidents(view) : List.of());
+    }
+
+    /** The completion of one listener can cancel another. */
+    private boolean tryCompleteListeners() {
+      List<Long> jobKeys =
+          client.activateJobs(LISTENER_TYPE).stream()
+              .map(job -> job.getLease().getJobKey())
+              .sorted()
+              .toList();
+      jobKeys.forEach(key -> client.sendRequest(client.createCompleteRequest(key, "{}")));
+      listenerCount += jobKeys.size();
+      return !jobKeys.isEmpty();
     }
 
     void throwError(Job job, String code, Map<String, Object> variables) {

@@ -55,6 +55,12 @@ class TinyBudgetTest {
   class DelayedDelivery extends DelayedDeliveryTest {}
 
   @Nested
+  class ExecutionListener extends ExecutionListenerTest {}
+
+  @Nested
+  class TaskListener extends TaskListenerTest {}
+
+  @Nested
   class LoopResult extends LoopResultTest {}
 
   @Nested

@@ -84,7 +84,11 @@ final class ActivityCompiler {
   }
 
   JobDefinition compileJob(XmlElement owner) throws ModelException {
-    XmlElement definition = owner.getExtension("taskDefinition");
+    return compileJob(owner, owner.getExtension("taskDefinition"));
+  }
+
+  /** {@code definition} has the type and the retries. The job gets the headers of {@code owner}. */
+  JobDefinition compileJob(XmlElement owner, XmlElement definition) throws ModelException {
     Expression retries =
         expressions.compileText(
             owner,

@@ -24,7 +24,10 @@ public abstract sealed class BpmnElement permits FlowNode, SequenceFlow {
     return header.index();
   }
 
-  /** Returns the BPMN id. A multi-instance body shares it with its activity. */
+  /**
+   * Returns the BPMN id. A multi-instance body shares it with its activity, and a listener with its
+   * owner.
+   */
   public final String getId() {
     return header.id();
   }
@@ -41,7 +44,7 @@ public abstract sealed class BpmnElement permits FlowNode, SequenceFlow {
 
   /**
    * Returns the enclosing {@link FlowContainer} or {@link MultiInstanceBody}, or null for the
-   * process. A boundary event has the flow scope of its activity.
+   * process. A boundary event has the flow scope of its activity, and a listener has its owner.
    */
   public final @Nullable FlowNode getFlowScope() {
     return header.flowScope();

@@ -2,13 +2,16 @@ package io.tierflow.bpmn.model;
 
 import io.tierflow.bpmn.expression.VariableMappings;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An element that can be activated. */
 public abstract sealed class FlowNode extends BpmnElement
-    permits Activity, CatchEvent, ThrowEvent, Gateway {
+    permits Activity, CatchEvent, ThrowEvent, Gateway, Listener {
   List<SequenceFlow> incoming = List.of();
   List<SequenceFlow> outgoing = List.of();
   List<BoundaryEvent> boundaryEvents = List.of();
+  @Nullable Map<Listener.Event, Listener> firstListeners;
 
   FlowNode(ElementHeader header) {
     super(header);
@@ -28,6 +31,11 @@ public abstract sealed class FlowNode extends BpmnElement
 
   public final VariableMappings getOutputMappings() {
     return header.outputMappings();
+  }
+
+  /** Returns the first listener for {@code event}, or null. */
+  public final @Nullable Listener findListener(Listener.Event event) {
+    return firstListeners == null ? null : firstListeners.get(event);
   }
 
   /** Returns the attached events other than compensation; only an {@link Activity} has any. */

@@ -39,6 +39,8 @@ final class IgnoredExtensions {
           "taskHeaders",
           "ioMapping");
 
+  private static final Set<String> LISTENER_ATTRIBUTES = Set.of("eventType", "type", "retries");
+
   /** The attributes of each extension and of each item of a list. */
   private static final Map<String, Set<String>> ATTRIBUTE_NAMES =
       Map.ofEntries(
@@ -57,6 +59,7 @@ final class IgnoredExtensions {
           entry(
               "formDefinition",
               Set.of("formKey", "formId", "externalReference", "bindingType", "versionTag")),
+          entry("executionListener", LISTENER_ATTRIBUTES),
           entry("header", Set.of("key", "value")),
           entry("input", Set.of("source", "target")),
           entry(
@@ -68,6 +71,7 @@ final class IgnoredExtensions {
           entry("script", Set.of("expression", "resultVariable")),
           entry("subscription", Set.of("correlationKey")),
           entry("taskDefinition", Set.of("type", "retries")),
+          entry("taskListener", LISTENER_ATTRIBUTES),
           entry("taskSchedule", Set.of("dueDate", "followUpDate")),
           entry("versionTag", Set.of("value")));
 
@@ -100,7 +104,7 @@ final class IgnoredExtensions {
     if (isEmptyList(extension)) {
       return;
     }
-    if (!type.equals("properties") && !getSupportedExtensions().contains(type)) {
+    if (!isSupported(type)) {
       if (DESCRIPTIVE_EXTENSIONS.contains(type)) {
         report.addWarning(owner, "zeebe:" + type + " has no effect on this element");
       } else {
@@ -115,11 +119,40 @@ final class IgnoredExtensions {
       switch (type + "/" + item.getType()) {
         case "ioMapping/input", "ioMapping/output" -> checkMapping(item.getType());
         case "taskHeaders/header" -> checkHeader(item, headers);
+        case "executionListeners/executionListener", "taskListeners/taskListener" ->
+            checkListener(item);
         case "properties/property" -> checkProperty(item.getAttribute("name"));
         default ->
             report.addProblem(
                 owner, "zeebe:" + item.getType() + " is not supported in zeebe:" + type);
       }
+    }
+  }
+
+  private boolean isSupported(String type) {
+    Set<String> supported = getSupportedExtensions();
+    return switch (type) {
+      case "properties" -> true;
+      // Exactly the nodes and processes have mappings.
+      case "executionListeners" -> supported.contains("ioMapping");
+      case "taskListeners" ->
+          supported.contains("userTask") && owner.findExtension("userTask") != null;
+      case "taskHeaders" ->
+          supported.contains(type) || !owner.getExtensionItems("executionListeners").isEmpty();
+      default -> supported.contains(type);
+    };
+  }
+
+  /** The library's validation refuses the other listeners that would never run. */
+  private void checkListener(XmlElement listener) {
+    if (followsEventBasedGateway && listener.getAttribute("eventType").equals("start")) {
+      report.addProblem(
+          owner,
+          "a start listener is not supported behind an event-based gateway. Move it to the gateway");
+    }
+    for (XmlElement child : listener.getExtensionChildren()) {
+      report.addProblem(
+          owner, "zeebe:" + child.getType() + " is not supported in zeebe:" + listener.getType());
     }
   }
 

@@ -11,6 +11,7 @@ import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.ParallelGateway;
 import io.tierflow.bpmn.model.PassThroughTask;
@@ -35,6 +36,7 @@ public final class Behaviors {
       case ReceiveTask task -> getCatchBehavior(task, task.getMessage());
       case ThrowEvent event -> getThrowBehavior(event);
       case JobTask task -> new JobBehavior(task.getJob());
+      case Listener listener -> new ListenerBehavior(listener);
       case UserTask task -> new UserTaskBehavior(task);
       case ScriptTask task -> new ScriptTaskBehavior(task);
       case DecisionTask task -> new DecisionTaskBehavior(task);

@@ -3,7 +3,6 @@ package io.tierflow.engine.element;
 import io.tierflow.bpmn.model.FormLink;
 import io.tierflow.bpmn.model.UserTask;
 import io.tierflow.bpmn.model.UserTaskAttributes;
-import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.BindingTable;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.FlowContext;
@@ -11,7 +10,6 @@ import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.state.instance.Element;
-import io.tierflow.protocol.event.UserTask.State;
 import io.tierflow.protocol.schema.BindingTarget;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.protocol.schema.UserTaskView;
@@ -32,7 +30,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
     UserTaskAttributes attributes =
         StepFailure.evaluateOrFail(
             () -> task.evaluateAttributes(element.getVariables(), nowMillis));
-    UserTaskView view =
+    UserTaskView.Builder view =
         UserTaskView.newBuilder()
             .setUserTaskKey(element.getKey())
             .setInstanceKey(element.getProcess().getKey())
@@ -44,17 +42,17 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             .setCreationTimeMillis(nowMillis)
             .setRootInstanceKey(element.getInstance().getKey())
             .addAllTags(element.getInstance().getAttributes().getTagsList())
-            .setProperties(UserTasks.describeProperties(element.getDefinition(), task, attributes))
-            .build();
+            .setProperties(UserTasks.describeProperties(element.getDefinition(), task, attributes));
     element.indexKey();
     element.editDetails().setUserTask(true);
-    execution
-        .getListedRecords()
-        .putRecord(
-            element.getInstance(),
-            RecordKind.USER_TASK.createKey(element.getKey()),
-            view.toByteString());
-    execution.getEventRecorder().recordUserTask(element, State.CREATED);
+    new TaskTransitions(execution, element).createTask(view);
+  }
+
+  @Override
+  public void resumeElement(FlowContext execution, Element element) {
+    if (element.getDetails().hasTaskTransition() && !element.hasLiveChildren()) {
+      new TaskTransitions(execution, element).finishTransition();
+    }
   }
 
   /** Returns 0 if the task links no form, or no version matches its binding. */
@@ -73,10 +71,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
   public void releaseRecords(FlowContext execution, Element element) {
     if (element.getDetails().getUserTask()) {
-      execution.getEventRecorder().recordUserTask(element, State.CANCELED);
-      execution
-          .getListedRecords()
-          .deleteRecord(element.getInstance(), RecordKind.USER_TASK.createKey(element.getKey()));
+      new TaskTransitions(execution, element).cancelTask();
     }
   }
 }

@@ -13,9 +13,10 @@ import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.schema.JobRecord;
-import io.tierflow.engine.schema.RecordChange;
+import io.tierflow.engine.schema.TaskTransition;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.HeldRecords;
 import io.tierflow.protocol.event.Element.Action;
 import io.tierflow.protocol.event.Incident;
 import io.tierflow.protocol.event.Instance;
@@ -82,10 +83,16 @@ final class EventDescriptions {
   static Job.Builder describeJob(
       Element element, Job.State jobState, String errorCode, String errorMessage) {
     JobRecord job = element.getDetails().getJob();
-    return Job.newBuilder()
+    Job.Builder event = Job.newBuilder();
+    TaskTransition transition = element.getPublicElement().getDetails().getTaskTransition();
+    if (transition.hasDenialReason()) {
+      event.setDenialReason(transition.getDenialReason());
+    }
+    return event
         .setState(jobState)
         .setKey(element.getKey())
-        .setElementInstanceKey(element.getKey())
+        .setElementInstanceKey(element.getPublicElement().getKey())
+        .setListenerEventType(job.hasListener() ? job.getListener().getEvent().name() : "")
         .setElementId(limitText(element.getNode().getId()))
         .setType(job.getType())
         .setRetries(job.getRetries())
@@ -98,11 +105,13 @@ final class EventDescriptions {
   Incident.Builder describeIncident(Element element, Incident.State incidentState) {
     ByteString key = RecordKind.INCIDENT.createKey(element.getDetails().getIncidentKey());
     IncidentView view =
-        Records.parseRecord(IncidentRecord.parser(), readListedRecord(element, key)).getView();
+        Records.parseRecord(
+                IncidentRecord.parser(), HeldRecords.readRecord(element.getInstance(), key))
+            .getView();
     return Incident.newBuilder()
         .setState(incidentState)
         .setKey(element.getDetails().getIncidentKey())
-        .setElementInstanceKey(element.getKey())
+        .setElementInstanceKey(view.getElementInstanceKey())
         .setElementId(limitText(element.getNode().getId()))
         .setJobKey(view.getJobKey())
         .setErrorType(view.getErrorType())
@@ -112,7 +121,9 @@ final class EventDescriptions {
 
   UserTask.Builder describeUserTask(Element element, UserTask.State taskState) {
     ByteString key = RecordKind.USER_TASK.createKey(element.getKey());
-    UserTaskView view = Records.parseRecord(UserTaskView.parser(), readListedRecord(element, key));
+    UserTaskView view =
+        Records.parseRecord(
+            UserTaskView.parser(), HeldRecords.readRecord(element.getInstance(), key));
     UserTaskProperties properties =
         view.hasProperties()
             ? view.getProperties()
@@ -121,7 +132,10 @@ final class EventDescriptions {
                 view.getProperties());
     UserTask.Builder task =
         UserTask.newBuilder()
-            .setState(taskState)
+            .setState(
+                taskState == UserTask.State.CREATED && view.getTransitionValue() != 0
+                    ? UserTask.State.valueOf(view.getTransition().name())
+                    : taskState)
             .setKey(element.getKey())
             .setElementInstanceKey(element.getKey())
             .setElementId(limitText(element.getNode().getId()))
@@ -156,19 +170,6 @@ final class EventDescriptions {
         .setName(name)
         .setValue(new String(compact, 0, length, UTF_8))
         .setIsTruncated(length < compact.length);
-  }
-
-  /** An unsettled instance holds its changes of these records. */
-  private ByteString readListedRecord(Element element, ByteString key) {
-    InstanceAttributesOrBuilder attributes = element.getInstance().getAttributes();
-    for (int index = attributes.getHeldChangesCount() - 1; index >= 0; index--) {
-      RecordChange change = attributes.getHeldChanges(index);
-      if (change.hasValue() && change.getKey().equals(key)) {
-        return change.getValue();
-      }
-    }
-    state.getBudget().chargeRead();
-    return requireNonNullElse(state.getTransaction().get(key), ByteString.EMPTY);
   }
 
   private static List<String> limitTexts(List<String> texts) {

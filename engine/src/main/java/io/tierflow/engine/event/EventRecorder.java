@@ -1,5 +1,6 @@
 package io.tierflow.engine.event;
 
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
@@ -98,7 +99,7 @@ public final class EventRecorder implements VariableListener {
     }
   }
 
-  /** Call it while the element's user task has its record. */
+  /** Call it while the element's user task has its record. CREATED stands for any open state. */
   public void recordUserTask(Element element, UserTask.State taskState) {
     if (hasLevel(element, Level.INSTANCES)) {
       pending.addEvent(
@@ -118,7 +119,7 @@ public final class EventRecorder implements VariableListener {
 
   @Override
   public void onVariableSet(Element scope, String name, byte[] value) {
-    if (hasLevel(scope, Level.VARIABLES)) {
+    if (hasLevel(scope, Level.VARIABLES) && !(scope.getNode() instanceof Listener)) {
       pending.addEvent(
           scope,
           Event.newBuilder().setVariable(EventDescriptions.describeVariable(scope, name, value)));
@@ -146,7 +147,7 @@ public final class EventRecorder implements VariableListener {
 
   void recordTransition(
       Element element, Instance.Action instanceAction, Action action, int tokenDelta) {
-    if (!hasLevel(element, Level.INSTANCES)) {
+    if (!hasLevel(element, Level.INSTANCES) || element.getNode() instanceof Listener) {
       return;
     }
     if (element.isProcess()) {

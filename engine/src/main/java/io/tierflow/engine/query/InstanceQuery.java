@@ -126,7 +126,7 @@ public final class InstanceQuery {
     if (element == null
         || (hit.hasCorrelationKey() && !hasCorrelationKey(element, hit))
         || (hit.getIncidentKey() != 0
-            && element.getDetails().getIncidentKey() != hit.getIncidentKey())) {
+            && element.findIncidentHolder(hit.getIncidentKey()) == null)) {
       throw Rejection.createNotFound("confirm", "element instance", hit.getKey());
     }
     return Response.getDefaultInstance();

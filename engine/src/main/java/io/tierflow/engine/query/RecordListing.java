@@ -238,7 +238,8 @@ public final class RecordListing {
       }
     } else {
       UserTaskView task = Records.parseRecord(UserTaskView.parser(), record);
-      if (isSelected(task.getInstanceKey())) {
+      if (isSelected(task.getInstanceKey())
+          && !(query.getSkipsTransitions() && task.getTransitionValue() != 0)) {
         page.addUserTasks(task);
         pageBytes += record.size();
         addHit(needsConfirmation, task.getElementInstanceKey(), 0);

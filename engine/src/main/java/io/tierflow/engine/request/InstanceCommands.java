@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
-import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.api.GatewayId;
-import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.definition.Definitions;
@@ -18,18 +17,14 @@ import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.instance.Element;
-import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.protocol.event.Operation;
-import io.tierflow.protocol.event.UserTask;
 import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.CancelInstance;
-import io.tierflow.protocol.schema.CompleteUserTask;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.ResolveIncident;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SetVariables;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that create or change a process instance, other than those of job workers. */
@@ -102,6 +97,14 @@ final class InstanceCommands {
         .toResponse();
   }
 
+  /** A terminated task stores the outcome only when it is removed. */
+  private boolean isTransitionPending(AwaitResult command) {
+    Instance instance = execution.getState().findInstanceOfKey(command.getInstanceKey());
+    Element task = instance == null ? null : instance.findElement(command.getInstanceKey());
+    return task != null
+        && task.getDetails().getTaskTransition().getPendingKey() == command.getPendingKey();
+  }
+
   private boolean isResultPending(long instanceKey) {
     Instance instance = execution.getState().findInstanceOfKey(instanceKey);
     return instance != null
@@ -109,11 +112,11 @@ final class InstanceCommands {
         && instance.getAttributes().getStoreResult();
   }
 
-  /** Returns null if the call now waits for the instance to end. */
+  /** Returns null if the call now waits for the instance to end, or for task listeners. */
   @Nullable Response awaitResult(GatewayId gateway, long callId, AwaitResult command)
       throws Rejection {
-    long key = command.getInstanceKey();
-    if (!isResultPending(key)) {
+    long key = command.getPendingKey() == 0 ? command.getInstanceKey() : command.getPendingKey();
+    if (!(command.getPendingKey() == 0 ? isResultPending(key) : isTransitionPending(command))) {
       Response result = execution.getLifecycle().findResult(key);
       if (result == null) {
         throw Rejection.createNotFound("await the result of", INSTANCE, key);
@@ -151,19 +154,20 @@ final class InstanceCommands {
     return Response.getDefaultInstance();
   }
 
-  Response setVariables(SetVariables command) throws Rejection {
+  Response setVariables(SetVariables command, boolean hasIdempotencyKey) throws Rejection {
     Element element = execution.getState().findLiveElement(command.getElementInstanceKey());
     if (element == null) {
       throw Rejection.createNotFound(
           "update the variables of", "element instance", command.getElementInstanceKey());
     }
-    List<JsonVariable> variables = Records.splitVariables(command.getVariables());
+    if (element.getDetails().getUserTask()
+        && element.getNode().findListener(Listener.Event.UPDATING) != null) {
+      return new UserTaskCommands(execution, hasIdempotencyKey).updateVariables(element, command);
+    }
     try {
-      if (command.getLocal()) {
-        element.getVariables().setLocal(variables);
-      } else {
-        element.getVariables().mergeVariables(variables);
-      }
+      element
+          .getVariables()
+          .updateVariables(Records.splitVariables(command.getVariables()), command.getLocal());
     } catch (LimitExceededException e) {
       throw new Rejection(Response.Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
@@ -174,10 +178,11 @@ final class InstanceCommands {
   Response resolveIncident(ResolveIncident command) throws Rejection {
     long key = command.getIncidentKey();
     IncidentRecord incident = execution.getIncidents().findIncident(key);
-    Element element =
+    Element shown =
         incident == null
             ? null
             : execution.getState().findLiveElement(incident.getView().getElementInstanceKey());
+    Element element = shown == null ? null : shown.findIncidentHolder(key);
     if (element == null) {
       throw Rejection.createNotFound("resolve", "incident", key);
     }
@@ -192,24 +197,6 @@ final class InstanceCommands {
     }
     execution.getEventRecorder().recordOperation(element, Operation.Type.INCIDENT_RESOLUTION);
     execution.getIncidents().resolveIncident(element);
-    return Response.getDefaultInstance();
-  }
-
-  Response completeUserTask(CompleteUserTask command) throws Rejection {
-    Element element = execution.getState().findLiveElement(command.getUserTaskKey());
-    if (element == null
-        || !element.getDetails().getUserTask()
-        || element.getState() != ElementState.ACTIVE) {
-      throw Rejection.createNotFound("complete", "user task", command.getUserTaskKey());
-    }
-    execution.getEventRecorder().recordUserTask(element, UserTask.State.COMPLETED);
-    execution
-        .getListedRecords()
-        .deleteRecord(element.getInstance(), RecordKind.USER_TASK.createKey(element.getKey()));
-    element.editDetails().clearUserTask();
-    execution
-        .getInterpreter()
-        .completeElement(element, Records.splitVariables(command.getVariables()));
     return Response.getDefaultInstance();
   }
 

@@ -2,6 +2,7 @@ package io.tierflow.engine.request;
 
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
@@ -35,11 +36,25 @@ final class JobCommands {
     if (element.getDetails().getJob().getState() == JobRecord.State.FAILED) {
       throw createStateRejection("complete", element);
     }
+    Listener listener = element.getNode() instanceof Listener node ? node : null;
+    if (listener != null && listener.getEvent().isTaskEvent()) {
+      UserTaskCommands.applyListenerResult(element.getParent(), command);
+    } else if (command.getResultCase() != CompleteJob.ResultCase.RESULT_NOT_SET) {
+      throw new Rejection(
+          Response.Status.INVALID_ARGUMENT,
+          "Expected to complete job with key '%d', but only the job of a task listener can have a result"
+              .formatted(command.getJobKey()));
+    }
     execution.getJobs().releaseWorker(command.getJobKey());
     execution.getEventRecorder().recordJob(element, Job.State.COMPLETED);
-    execution
-        .getInterpreter()
-        .completeElement(element, Records.splitVariables(command.getVariables()));
+    if (listener == null) {
+      execution
+          .getInterpreter()
+          .applyResult(element, Records.splitVariables(command.getVariables()));
+    } else {
+      element.editDetails().setListenerVariables(command.getVariables());
+    }
+    execution.getInterpreter().completeElement(element);
     return OK;
   }
 
@@ -70,6 +85,13 @@ final class JobCommands {
 
   Response throwError(ThrowError command) throws Rejection {
     Element element = getActiveJob("throw an error for", command.getJobKey());
+    if (element.getNode() instanceof Listener) {
+      throw Rejection.createInvalidState(
+          "throw an error for",
+          ENTITY,
+          element.getKey(),
+          "it belongs to a listener. Fail it instead");
+    }
     List<JsonVariable> variables = Records.splitVariables(command.getVariables());
     execution.getJobs().releaseWorker(command.getJobKey());
     execution

@@ -1,21 +1,22 @@
 package io.tierflow.engine.request;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
-import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.flow.UserTasks;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.element.TaskTransitions;
+import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.schema.TaskTransition;
 import io.tierflow.engine.state.instance.Element;
-import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.VariableSelection;
-import io.tierflow.protocol.event.UserTask;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.CompleteUserTask;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.ListenerJob;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SetVariables;
 import io.tierflow.protocol.schema.UpdateUserTask;
 import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
@@ -23,43 +24,116 @@ import io.tierflow.protocol.schema.VariablePage;
 import io.tierflow.protocol.schema.VariableQuery;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes an open user task. Its instance is settled, so its record is current. */
 final class UserTaskCommands {
   private static final String USER_TASK = "user task";
 
-  private final Execution execution;
+  private final FlowContext execution;
+  private final boolean hasIdempotencyKey;
 
-  UserTaskCommands(Execution execution) {
+  UserTaskCommands(FlowContext execution, boolean hasIdempotencyKey) {
     this.execution = execution;
+    this.hasIdempotencyKey = hasIdempotencyKey;
   }
 
   Response getTask(long key) throws Rejection {
-    return Response.newBuilder().setUserTask(readTask(getElement("get", key))).build();
+    TaskTransitions transitions = new TaskTransitions(execution, getElement("get", key));
+    return Response.newBuilder().setUserTask(transitions.readTask()).build();
+  }
+
+  Response completeTask(CompleteUserTask command) throws Rejection {
+    Element element = getElement("complete", command.getUserTaskKey());
+    TaskTransition.Builder change =
+        createChange(ListenerJob.Event.COMPLETING, command.getAction(), "complete")
+            .setVariables(command.getVariables());
+    return requestChange(element, readChangeableTask("complete", element), change);
+  }
+
+  Response updateVariables(Element element, SetVariables command) throws Rejection {
+    TaskTransition.Builder change =
+        createChange(ListenerJob.Event.UPDATING, "", "")
+            .setVariables(command.getVariables())
+            .setIsLocal(command.getLocal());
+    return requestChange(element, readChangeableTask("update", element), change);
   }
 
   Response updateTask(UpdateUserTask command) throws Rejection {
     long key = command.getUserTaskKey();
-    Element element = getElement(command.hasAssign() ? "assign" : "update", key);
-    UserTaskView.Builder task = readTask(element);
-    UserTaskProperties.Builder properties = task.getPropertiesBuilder();
+    String intent = command.hasAssign() ? "assign" : "update";
+    Element element = getElement(intent, key);
+    UserTaskView.Builder task = readChangeableTask(intent, element);
+    UserTaskProperties.Builder properties = task.getProperties().toBuilder();
+    TaskTransition.Builder change;
     if (command.hasChangeset()) {
       applyChangeset(command.getChangeset(), properties);
+      change = createChange(ListenerJob.Event.UPDATING, command.getAction(), "update");
     } else if (command.hasUnassign()) {
       properties.clearAssignee();
+      change = createChange(ListenerJob.Event.ASSIGNING, command.getAction(), "unassign");
     } else if (command.getAssign().getAllowsOverride() || properties.getAssignee().isEmpty()) {
       properties.setAssignee(command.getAssign().getAssignee());
+      String defaultAction = command.getAssign().getAllowsOverride() ? "assign" : "claim";
+      change = createChange(ListenerJob.Event.ASSIGNING, command.getAction(), defaultAction);
     } else {
       throw Rejection.createInvalidState("assign", USER_TASK, key, "it has already been assigned");
     }
-    execution
-        .getListedRecords()
-        .putRecord(
-            element.getInstance(),
-            RecordKind.USER_TASK.createKey(key),
-            task.build().toByteString());
-    execution.getEventRecorder().recordUserTask(element, UserTask.State.CREATED);
-    return Response.getDefaultInstance();
+    return requestChange(element, task, change.setProperties(properties));
+  }
+
+  /** Records the result of a task listener's job in the transition of the task {@code owner}. */
+  static void applyListenerResult(Element owner, CompleteJob command) throws Rejection {
+    TaskTransition transition = owner.getDetails().getTaskTransition();
+    String problem = findProblem(transition, command);
+    if (problem != null) {
+      throw new Rejection(
+          Response.Status.INVALID_ARGUMENT,
+          "Expected to complete job with key '%d', but %s".formatted(command.getJobKey(), problem));
+    }
+    TaskTransition.Builder change = owner.editDetails().getTaskTransitionBuilder();
+    if (command.hasDenialReason()) {
+      change.setDenialReason(command.getDenialReason());
+    }
+    applyChangeset(command.getCorrections(), change.getPropertiesBuilder());
+  }
+
+  private static @Nullable String findProblem(TaskTransition transition, CompleteJob command) {
+    if (!Records.splitVariables(command.getVariables()).isEmpty()) {
+      return "a task listener cannot set variables";
+    }
+    if (command.hasDenialReason() && transition.getEvent() == ListenerJob.Event.CREATING) {
+      return "the creation of a user task cannot be denied";
+    }
+    if (command.getCorrections().hasAssignee() && transition.getHasInitialAssignee()) {
+      return "the model sets the assignee. Correct it in an assigning listener";
+    }
+    return null;
+  }
+
+  private TaskTransition.Builder createChange(
+      ListenerJob.Event event, String action, String defaultAction) {
+    return TaskTransition.newBuilder()
+        .setEvent(event)
+        .setAction(action.isEmpty() ? defaultAction : action)
+        .setHasIdempotencyKey(hasIdempotencyKey);
+  }
+
+  private UserTaskView.Builder readChangeableTask(String intent, Element element) throws Rejection {
+    if (element.getDetails().hasTaskTransition()) {
+      String state = element.getDetails().getTaskTransition().getEvent().name();
+      throw Rejection.createInvalidState(
+          intent, USER_TASK, element.getKey(), "it waits for a listener in the state " + state);
+    }
+    return new TaskTransitions(execution, element).readTask();
+  }
+
+  private Response requestChange(
+      Element element, UserTaskView.Builder task, TaskTransition.Builder change) {
+    if (!change.hasProperties()) {
+      change.setProperties(task.getProperties());
+    }
+    return new TaskTransitions(execution, element).requestChange(task, change);
   }
 
   /** {@code request} has {@code task_variables}. */
@@ -108,6 +182,9 @@ final class UserTaskCommands {
 
   private static void applyChangeset(
       UpdateUserTask.Changeset changes, UserTaskProperties.Builder properties) {
+    if (changes.hasAssignee()) {
+      properties.setAssignee(changes.getAssignee());
+    }
     if (changes.hasCandidateGroups()) {
       properties
           .clearCandidateGroups()
@@ -139,23 +216,5 @@ final class UserTaskCommands {
       throw Rejection.createNotFound(intent, USER_TASK, key);
     }
     return element;
-  }
-
-  /** Adds what a record of formats 1 to 3 lacks. */
-  private UserTaskView.Builder readTask(Element element) {
-    long key = element.getKey();
-    ByteString recordKey = RecordKind.USER_TASK.createKey(key);
-    UserTaskView.Builder task =
-        requireNonNull(execution.getState().readRecord(recordKey, UserTaskView.parser()))
-            .toBuilder();
-    if (!task.hasProperties()) {
-      Instance instance = element.getInstance();
-      task.setRootInstanceKey(instance.getKey())
-          .clearTags()
-          .addAllTags(instance.getAttributes().getTagsList())
-          .setProperties(
-              requireNonNull(UserTasks.restoreProperties(execution.getState(), instance, key)));
-    }
-    return task;
   }
 }

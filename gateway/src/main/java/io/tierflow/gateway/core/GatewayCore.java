@@ -1,14 +1,10 @@
 package io.tierflow.gateway.core;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.tierflow.gateway.call.CallObserver;
-import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.gateway.call.IdempotencyKeys;
-import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.gateway.event.SearchCalls;
@@ -28,9 +24,7 @@ import io.tierflow.gateway.routing.CoreContext;
 import io.tierflow.gateway.routing.PartitionChannel;
 import io.tierflow.gateway.routing.RequestRouter;
 import io.tierflow.gateway.routing.RoutingFailures;
-import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.Envelope;
-import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -55,6 +49,7 @@ public final class GatewayCore {
   private final RequestRouter router;
   private final RecordListings listings;
   private final InstanceQueries instanceQueries;
+  private final ResultWaits resultWaits;
   private final SearchCalls searchCalls;
   private boolean isWarmingUp;
   private volatile ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
@@ -70,6 +65,7 @@ public final class GatewayCore {
     searchCalls = new SearchCalls(loopContext, this::getRoutingMetadata);
     listings = new RecordListings(context, router);
     instanceQueries = new InstanceQueries(context, router, listings);
+    resultWaits = new ResultWaits(context, router);
     jobs =
         new JobBroker(
             new JobRouting(context, router),
@@ -137,6 +133,10 @@ public final class GatewayCore {
       return;
     }
     Request keyed = IdempotencyKeys.applyKey(request, idempotencyKey);
+    if (keyed.hasCompleteUserTask() || keyed.hasUpdateUserTask() || keyed.hasSetVariables()) {
+      resultWaits.changeTask(keyed, timeoutMillis, callback);
+      return;
+    }
     router.submitCall(
         keyed,
         timeoutMillis,
@@ -161,61 +161,7 @@ public final class GatewayCore {
 
   /** Submits a creation, and answers when the instance has ended or the timeout has expired. */
   public void createWithResult(Request request, long timeoutMillis, ResultCallback callback) {
-    long deadlineMillis = getMonotonicMillis() + Math.min(timeoutMillis, MAX_WAIT_MILLIS);
-    Request.Builder creation = request.toBuilder();
-    creation.getCreateInstanceBuilder().setStoreResult(true);
-    router.submitCall(
-        creation.build(),
-        timeoutMillis,
-        callback.deriveCallback(result -> {
-          if (result.isOk() && !result.response().getInstance().getCompleted()) {
-            awaitResult(result.response().getInstance().getInstanceKey(), deadlineMillis, callback);
-          } else {
-            callback.accept(checkResultIsComplete(result));
-          }
-        }));
-  }
-
-  private void awaitResult(long instanceKey, long deadlineMillis, ResultCallback callback) {
-    AwaitResult.Builder wait =
-        AwaitResult.newBuilder()
-            .setInstanceKey(instanceKey)
-            .setTimeoutMillis(2 * router.getMaxResendMillis());
-    router.startCall(
-        Requests.addressToSlot(Request.newBuilder().setAwaitResult(wait)),
-        deadlineMillis - getMonotonicMillis(),
-        callback.deriveCallback(
-            result -> callback.accept(translateAwaitFailure(instanceKey, result))));
-  }
-
-  private static CallResult checkResultIsComplete(CallResult result) {
-    InstanceView instance = result.response().getInstance();
-    return instance.getResultOmissionCause().isEmpty()
-        ? result
-        : CallResult.createFailure(
-            Outcome.RESULT_TOO_LARGE,
-            "Process instance %d completed, but %s. Select fewer with fetchVariables"
-                .formatted(instance.getInstanceKey(), instance.getResultOmissionCause()));
-  }
-
-  /** The instance was created, so the call must not look unapplied or safe to retry. */
-  private static CallResult translateAwaitFailure(long instanceKey, CallResult result) {
-    String cause =
-        switch (result.outcome()) {
-          case UNAVAILABLE, OVERLOADED -> "has not ended in time";
-          case INTERNAL -> "reading its result failed";
-          // Only the stored outcome of a cancelled instance has a key.
-          case NOT_FOUND ->
-              result.response().getKey() == 0
-                  ? "its result expired before this node could read it"
-                  : null;
-          default -> null;
-        };
-    return cause == null
-        ? checkResultIsComplete(result)
-        : CallResult.createFailure(
-            Outcome.RESULT_TIMEOUT,
-            "Process instance " + instanceKey + " was created, but " + cause);
+    resultWaits.createWithResult(request, Math.min(timeoutMillis, MAX_WAIT_MILLIS), callback);
   }
 
   /**
@@ -373,10 +319,6 @@ public final class GatewayCore {
         context.unknownOutcomeCount,
         jobs.getDeliveredJobCount(),
         jobs.getReturnedJobCount());
-  }
-
-  private long getMonotonicMillis() {
-    return NANOSECONDS.toMillis(context.getNanos());
   }
 
   private void handleLinkChange(PartitionChannel channel) {

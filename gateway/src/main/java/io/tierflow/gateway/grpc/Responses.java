@@ -5,6 +5,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalRespon
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
+import io.tierflow.gateway.api.ListenerJobs;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.JsonTexts;
 import io.tierflow.protocol.schema.InstanceView;
@@ -25,7 +26,16 @@ final class Responses {
   }
 
   static ActivatedJob describeJob(ActivatedJob template, LeasedJob job) {
-    return template.toBuilder()
+    ActivatedJob.Builder described = template.toBuilder();
+    if (job.hasListener()) {
+      described
+          .setKind(ListenerJobs.getKind(job))
+          .setListenerEventType(ListenerJobs.getEventType(job));
+    }
+    if (described.getKind() == ActivatedJob.JobKind.TASK_LISTENER) {
+      described.setUserTask(ListenerJobs.describeUserTask(job));
+    }
+    return described
         .setKey(job.getLease().getJobKey())
         .setDeadline(job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis())
         .setProcessInstanceKey(job.getInstanceKey())

@@ -7,6 +7,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResult;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResultCorrections;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
@@ -82,11 +84,25 @@ final class RestParsers {
   }
 
   static Request parseCompletion(long jobKey, JsonBody body) {
-    return Commands.completeJob(
-        CompleteJobRequest.newBuilder()
-            .setJobKey(jobKey)
-            .setVariables(body.takeJson(VARIABLES))
-            .build());
+    CompleteJobRequest.Builder completion =
+        CompleteJobRequest.newBuilder().setJobKey(jobKey).setVariables(body.takeJson(VARIABLES));
+    if (body.hasField("result")) {
+      completion.setResult(parseJobResult(body.takeObject("result")));
+    }
+    return Commands.completeJob(completion.build());
+  }
+
+  private static JobResult.Builder parseJobResult(JsonBody result) {
+    JsonBody fields = result.takeObject("corrections");
+    JobResultCorrections.Builder corrections = takeTaskProperties(fields);
+    if (fields.hasField("assignee")) {
+      corrections.setAssignee(fields.takeString("assignee"));
+    }
+    return JobResult.newBuilder()
+        .setType(result.takeString("type"))
+        .setDenied(result.takeBoolean("denied"))
+        .setDeniedReason(result.takeDisplayText("deniedReason"))
+        .setCorrections(corrections);
   }
 
   static Request parseFailure(long jobKey, JsonBody body) {
@@ -152,15 +168,32 @@ final class RestParsers {
   }
 
   static Request parseUserTaskCompletion(long userTaskKey, JsonBody body) {
-    checkAction(body, "complete");
-    return Commands.completeUserTask(userTaskKey, body.takeJson(VARIABLES));
+    return Commands.completeUserTask(userTaskKey, body.takeJson(VARIABLES), takeAction(body));
   }
 
-  /** Only task listeners could read a custom action. */
-  static void checkAction(JsonBody body, String defaultAction) {
-    String action = body.takeString("action");
-    Checks.requireCondition(
-        action.isEmpty() || action.equals(defaultAction), "A custom action is not supported");
+  static String takeAction(JsonBody body) {
+    return Checks.checkLength("action", body.takeString("action"));
+  }
+
+  /** Reads the changeable properties of a user task, other than its assignee. */
+  static JobResultCorrections.Builder takeTaskProperties(JsonBody fields) {
+    JobResultCorrections.Builder properties = JobResultCorrections.newBuilder();
+    if (fields.hasField("candidateGroups")) {
+      properties.getCandidateGroupsBuilder().addAllValues(fields.takeStrings("candidateGroups"));
+    }
+    if (fields.hasField("candidateUsers")) {
+      properties.getCandidateUsersBuilder().addAllValues(fields.takeStrings("candidateUsers"));
+    }
+    if (fields.hasField("dueDate")) {
+      properties.setDueDate(fields.takeString("dueDate"));
+    }
+    if (fields.hasField("followUpDate")) {
+      properties.setFollowUpDate(fields.takeString("followUpDate"));
+    }
+    if (fields.hasField("priority")) {
+      properties.setPriority(fields.takeInt("priority"));
+    }
+    return properties;
   }
 
   /** Reads the sort item of a search that can only be sorted by {@code field}. */

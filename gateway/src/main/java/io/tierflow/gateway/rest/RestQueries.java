@@ -25,7 +25,9 @@ public final class RestQueries {
 
   static final String INVALID_CURSOR = "page.after must be the endCursor of an earlier page";
 
-  /** The records that a search lists. All have one state, because ended records are deleted. */
+  /**
+   * The records that a search lists, with the one state that it can select. Ended ones are deleted.
+   */
   private enum RecordKind {
     INCIDENT("ACTIVE"),
     USER_TASK("CREATED");
@@ -137,6 +139,7 @@ public final class RestQueries {
     ListRecords.Builder list =
         ListRecords.newBuilder()
             .setStartKey(startKey)
+            .setSkipsTransitions(state != null)
             .setLimit(sorting == null ? limit : MAX_LIMIT);
     if (instanceKeyText != null) {
       long instanceKey = Checks.parseLong("filter.processInstanceKey", instanceKeyText);

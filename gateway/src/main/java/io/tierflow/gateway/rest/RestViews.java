@@ -8,10 +8,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob.JobKind;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.gateway.api.ListenerJobs;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.JsonTexts;
 import io.tierflow.protocol.Keys;
@@ -115,14 +118,34 @@ final class RestViews {
               .put("deadline", job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis())
               .put(ROOT_KEY, formatKey(job.getRootInstanceKey()))
               .putNull("userTask")
-              .put("kind", "BPMN_ELEMENT")
-              .put("listenerEventType", "UNSPECIFIED")
+              .put("kind", ListenerJobs.getKind(job).name())
+              .put("listenerEventType", ListenerJobs.getEventType(job).name())
               .putRawValue("customHeaders", embedObject(job.getCustomHeaders()))
               .putRawValue(VARIABLES, embedObject(job.getVariables()));
       job.getTagsList().forEach(view.putArray("tags")::add);
+      if (ListenerJobs.getKind(job) == JobKind.TASK_LISTENER) {
+        view.set("userTask", describeListenedTask(ListenerJobs.describeUserTask(job)));
+      }
       views.add(view);
     }
     return response;
+  }
+
+  private static ObjectNode describeListenedTask(GatewayOuterClass.UserTaskProperties task) {
+    ObjectNode view =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("userTaskKey", formatKey(task.getUserTaskKey()))
+            .put("action", task.getAction())
+            .put("assignee", emptyToNull(task.getAssignee()))
+            .put("dueDate", emptyToNull(task.getDueDate()))
+            .put("followUpDate", emptyToNull(task.getFollowUpDate()))
+            .put("formKey", formatKey(task.getFormKey()))
+            .put("priority", task.getPriority());
+    task.getCandidateGroupsList().forEach(view.putArray("candidateGroups")::add);
+    task.getCandidateUsersList().forEach(view.putArray("candidateUsers")::add);
+    task.getChangedAttributesList().forEach(view.putArray("changedAttributes")::add);
+    return view;
   }
 
   static JsonNode describeTopology(TopologyResponse topology) {
@@ -212,7 +235,7 @@ final class RestViews {
                 properties.hasFollowUpMillis() ? formatTime(properties.getFollowUpMillis()) : null)
             .put("priority", properties.getPriority())
             .put("externalFormReference", emptyToNull(properties.getExternalFormReference()))
-            .put("state", "CREATED")
+            .put("state", task.getTransitionValue() == 0 ? "CREATED" : task.getTransition().name())
             .putRawValue("customHeaders", embedObject(properties.getCustomHeaders()));
     task.getTagsList().forEach(view.putArray("tags")::add);
     properties.getCandidateGroupsList().forEach(view.putArray("candidateGroups")::add);

@@ -1,13 +1,12 @@
 package io.tierflow.gateway.rest;
 
-import io.tierflow.bpmn.json.JsonDocuments;
-import io.tierflow.bpmn.model.UserTask;
-import io.tierflow.bpmn.timer.TimerSchedule;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResultCorrections;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.validation.Changesets;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.GetUserTask;
@@ -88,8 +87,8 @@ record UserTaskRoutes(ClientApi api) {
   }
 
   private static UpdateUserTask.Builder parseAssignment(JsonBody body) {
-    RestParsers.checkAction(body, "assign");
-    UpdateUserTask.Builder update = UpdateUserTask.newBuilder();
+    UpdateUserTask.Builder update =
+        UpdateUserTask.newBuilder().setAction(RestParsers.takeAction(body));
     update
         .getAssignBuilder()
         .setAssignee(Checks.requireName("assignee", body.takeString("assignee")))
@@ -98,52 +97,14 @@ record UserTaskRoutes(ClientApi api) {
   }
 
   private static UpdateUserTask.Builder parseChangeset(JsonBody body) {
-    RestParsers.checkAction(body, "update");
-    JsonBody fields = body.takeObject("changeset");
-    UpdateUserTask.Changeset.Builder changes = UpdateUserTask.Changeset.newBuilder();
-    if (fields.hasField("candidateGroups")) {
-      changes.setCandidateGroups(parseNames(fields, "candidateGroups"));
-    }
-    if (fields.hasField("candidateUsers")) {
-      changes.setCandidateUsers(parseNames(fields, "candidateUsers"));
-    }
-    if (fields.hasField("dueDate")) {
-      changes.setDueDate(parseDate(fields, "dueDate"));
-    }
-    if (fields.hasField("followUpDate")) {
-      changes.setFollowUpDate(parseDate(fields, "followUpDate"));
-    }
-    if (fields.hasField("priority")) {
-      changes.setPriority(fields.takeInt("priority"));
-      Checks.requireCondition(
-          changes.getPriority() >= 0 && changes.getPriority() <= UserTask.MAX_PRIORITY,
-          "changeset.priority must be from 0 to " + UserTask.MAX_PRIORITY);
-    }
+    JobResultCorrections fields =
+        RestParsers.takeTaskProperties(body.takeObject("changeset")).build();
     Checks.requireCondition(
-        !changes.getAllFields().isEmpty(),
+        !fields.getAllFields().isEmpty(),
         "changeset must have candidateGroups, candidateUsers, dueDate, followUpDate or priority");
-    return UpdateUserTask.newBuilder().setChangeset(changes);
-  }
-
-  private static UpdateUserTask.Names parseNames(JsonBody fields, String field) {
-    List<String> names = fields.takeStrings(field);
-    byte[] json = JsonDocuments.joinArray(names.stream().map(JsonDocuments::encodeString).toList());
-    Checks.requireCondition(
-        json.length <= UserTask.MAX_LISTED_BYTES,
-        "changeset.%s is longer than %d bytes".formatted(field, UserTask.MAX_LISTED_BYTES));
-    return UpdateUserTask.Names.newBuilder().addAllNames(names).build();
-  }
-
-  /** The empty string clears a date. */
-  private static UpdateUserTask.Date.Builder parseDate(JsonBody fields, String field) {
-    String text = Checks.checkLength("changeset." + field, fields.takeString(field));
-    UpdateUserTask.Date.Builder date = UpdateUserTask.Date.newBuilder();
-    Long millis = TimerSchedule.tryParseDate(text);
-    Checks.requireCondition(
-        millis != null || text.isEmpty(),
-        "changeset.%s must be empty, or a date and time such as 2030-01-31T12:00:00Z"
-            .formatted(field));
-    return millis == null ? date : date.setMillis(millis);
+    return UpdateUserTask.newBuilder()
+        .setAction(RestParsers.takeAction(body))
+        .setChangeset(Changesets.createChangeset("changeset", fields));
   }
 
   private static long getTaskKey(HttpCall call) {

@@ -47,6 +47,8 @@ public final class Commands {
 
   private static final String OPERATION_REFERENCE = "operationReference";
 
+  private static final int MAX_DENIAL_REASON_LENGTH = 1_000;
+
   private Commands() {}
 
   public static Request publishMessage(PublishMessageRequest request) {
@@ -111,20 +113,31 @@ public final class Commands {
   }
 
   public static Request completeJob(CompleteJobRequest request) {
-    JobResult result = request.getResult();
+    CompleteJob.Builder completion =
+        CompleteJob.newBuilder()
+            .setJobKey(request.getJobKey())
+            .setVariables(Checks.checkVariables(request.getVariables()));
+    if (request.hasResult()) {
+      addResult(completion, request.getResult());
+    }
+    return addressRequest(Request.newBuilder().setCompleteJob(completion));
+  }
+
+  private static void addResult(CompleteJob.Builder completion, JobResult result) {
     Checks.requireAbsent(
-        "result",
-        result.getDenied()
-            || result.getCorrections().getSerializedSize() > 0
-            || result.getActivateElementsCount() > 0
+        "The result of an ad-hoc sub-process",
+        result.getActivateElementsCount() > 0
             || result.getIsCompletionConditionFulfilled()
             || result.getIsCancelRemainingInstances());
-    return addressRequest(
-        Request.newBuilder()
-            .setCompleteJob(
-                CompleteJob.newBuilder()
-                    .setJobKey(request.getJobKey())
-                    .setVariables(Checks.checkVariables(request.getVariables()))));
+    if (result.getCorrections().getSerializedSize() > 0) {
+      Checks.requireCondition(
+          !result.getDenied(), "result.denied and result.corrections exclude each other");
+      completion.setCorrections(
+          Changesets.createChangeset("result.corrections", result.getCorrections()));
+    } else if (result.getDenied()) {
+      completion.setDenialReason(
+          UnicodeText.truncateText(result.getDeniedReason(), MAX_DENIAL_REASON_LENGTH));
+    }
   }
 
   public static Request failJob(FailJobRequest request) {
@@ -204,12 +217,13 @@ public final class Commands {
                     .setVariables(Checks.checkVariables(request.getVariables()))));
   }
 
-  public static Request completeUserTask(long userTaskKey, String variables) {
+  public static Request completeUserTask(long userTaskKey, String variables, String action) {
     return addressRequest(
         Request.newBuilder()
             .setCompleteUserTask(
                 CompleteUserTask.newBuilder()
                     .setUserTaskKey(userTaskKey)
+                    .setAction(action)
                     .setVariables(Checks.checkVariables(variables))));
   }
 

@@ -13,6 +13,7 @@ import static io.tierflow.history.store.Column.CORRELATION_KEY;
 import static io.tierflow.history.store.Column.CUSTOM_HEADERS;
 import static io.tierflow.history.store.Column.DEADLINE;
 import static io.tierflow.history.store.Column.DEFINITION_KEY;
+import static io.tierflow.history.store.Column.DENIAL_REASON;
 import static io.tierflow.history.store.Column.DUE_TIME;
 import static io.tierflow.history.store.Column.ELEMENT_ID;
 import static io.tierflow.history.store.Column.ELEMENT_INSTANCE_KEY;
@@ -24,10 +25,12 @@ import static io.tierflow.history.store.Column.FAILED_JOB_KEY;
 import static io.tierflow.history.store.Column.FOLLOW_UP_TIME;
 import static io.tierflow.history.store.Column.FORM_KEY;
 import static io.tierflow.history.store.Column.GAP_CHECKPOINT;
+import static io.tierflow.history.store.Column.IS_DENIED;
 import static io.tierflow.history.store.Column.IS_HISTORY_CUT;
 import static io.tierflow.history.store.Column.IS_TRUNCATED;
 import static io.tierflow.history.store.Column.JSON_VALUE;
 import static io.tierflow.history.store.Column.LEVEL;
+import static io.tierflow.history.store.Column.LISTENER_EVENT;
 import static io.tierflow.history.store.Column.NAME;
 import static io.tierflow.history.store.Column.PARENT_ELEMENT_INSTANCE_KEY;
 import static io.tierflow.history.store.Column.PARENT_INSTANCE_KEY;
@@ -266,6 +269,9 @@ final class Projection {
         .setText(WORKER, job.getWorker())
         .setOptionalKey(DEADLINE, job.getDeadlineMillis())
         .setText(ERROR_CODE, job.getErrorCode())
+        .setText(LISTENER_EVENT, job.getListenerEventType())
+        .setText(DENIAL_REASON, job.getDenialReason())
+        .setNumber(IS_DENIED, job.hasDenialReason() ? 1 : 0)
         .setText(ERROR_MESSAGE, job.getErrorMessage())
         .setText(CUSTOM_HEADERS, StoredText.encodeMap(job.getCustomHeadersMap()));
   }
@@ -286,7 +292,11 @@ final class Projection {
     UserTask task = event.getUserTask();
     row.setText(STATE, task.getState().name())
         .setNumber(START_TIME, task.getCreationTimeMillis())
-        .setNumberIf(END_TIME, task.getState() != UserTask.State.CREATED, event.getTimeMillis())
+        .setNumberIf(
+            END_TIME,
+            task.getState() == UserTask.State.COMPLETED
+                || task.getState() == UserTask.State.CANCELED,
+            event.getTimeMillis())
         .setNumber(ELEMENT_INSTANCE_KEY, task.getElementInstanceKey())
         .setText(ELEMENT_ID, task.getElementId())
         .setText(NAME, task.getName())

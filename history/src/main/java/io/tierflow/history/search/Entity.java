@@ -109,10 +109,15 @@ public enum Entity {
           "ERROR_THROWN",
           "COMPLETED",
           "CANCELED"),
-      createConstant("kind", "BPMN_ELEMENT"),
-      createConstant("listenerEventType", "UNSPECIFIED"),
-      createFlag("isDenied", "FALSE", null),
-      createConstant("deniedReason", null)),
+      createDerived(
+          "kind",
+          TEXT,
+          "(CASE WHEN listener_event IS NULL THEN 'BPMN_ELEMENT'"
+              + " WHEN listener_event IN ('START', 'END') THEN 'EXECUTION_LISTENER'"
+              + " ELSE 'TASK_LISTENER' END)"),
+      createDerived("listenerEventType", TEXT, "COALESCE(listener_event, 'UNSPECIFIED')"),
+      createFlag("isDenied", "(is_denied = 1)", Column.IS_DENIED),
+      createField("deniedReason", TEXT, Column.DENIAL_REASON)),
   USER_TASK(
       Table.USER_TASK,
       Level.INSTANCES,

@@ -48,6 +48,11 @@ public enum Column {
   ERROR_CODE(Type.NULLABLE_TEXT),
   ERROR_MESSAGE(Type.NULLABLE_TEXT),
   CUSTOM_HEADERS(Type.NULLABLE_TEXT),
+  /** Null unless the job belongs to a listener. */
+  LISTENER_EVENT(Type.NULLABLE_TEXT),
+  /** 1 if the job has denied the change of a user task, or else 0. */
+  IS_DENIED(Type.NUMBER),
+  DENIAL_REASON(Type.NULLABLE_TEXT),
 
   INCIDENT_KEY(Type.NUMBER),
   FAILED_JOB_KEY(Type.NULLABLE_NUMBER),

@@ -15,6 +15,7 @@ import static io.tierflow.history.store.Column.CORRELATION_KEY;
 import static io.tierflow.history.store.Column.CUSTOM_HEADERS;
 import static io.tierflow.history.store.Column.DEADLINE;
 import static io.tierflow.history.store.Column.DEFINITION_KEY;
+import static io.tierflow.history.store.Column.DENIAL_REASON;
 import static io.tierflow.history.store.Column.DUE_TIME;
 import static io.tierflow.history.store.Column.ELEMENT_HASH;
 import static io.tierflow.history.store.Column.ELEMENT_ID;
@@ -34,6 +35,7 @@ import static io.tierflow.history.store.Column.INCIDENT_COUNT;
 import static io.tierflow.history.store.Column.INCIDENT_KEY;
 import static io.tierflow.history.store.Column.INSTANCE_COUNT;
 import static io.tierflow.history.store.Column.INSTANCE_KEY;
+import static io.tierflow.history.store.Column.IS_DENIED;
 import static io.tierflow.history.store.Column.IS_FULL;
 import static io.tierflow.history.store.Column.IS_HISTORY_CUT;
 import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
@@ -41,6 +43,7 @@ import static io.tierflow.history.store.Column.IS_TRUNCATED;
 import static io.tierflow.history.store.Column.JOB_KEY;
 import static io.tierflow.history.store.Column.JSON_VALUE;
 import static io.tierflow.history.store.Column.LEVEL;
+import static io.tierflow.history.store.Column.LISTENER_EVENT;
 import static io.tierflow.history.store.Column.NAME;
 import static io.tierflow.history.store.Column.OPERATION_KEY;
 import static io.tierflow.history.store.Column.PARENT_ELEMENT_INSTANCE_KEY;
@@ -101,7 +104,10 @@ public enum Table {
           DEADLINE,
           ERROR_CODE,
           ERROR_MESSAGE,
-          CUSTOM_HEADERS)),
+          CUSTOM_HEADERS,
+          LISTENER_EVENT,
+          IS_DENIED,
+          DENIAL_REASON)),
   INCIDENT(
       List.of(INSTANCE_KEY, INCIDENT_KEY),
       listEntityColumns(

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CamundaCorpusTest {
   private static final Path CORPUS = ClusterTest.HOME.resolveSibling("shared/camunda-corpus");
 
-  private static final String AGENT = "zeebe:(adHoc|executionListeners) is not supported";
+  private static final String AGENT = "zeebe:adHoc is not supported";
   private static final String NO_JOB_TYPE = "Must have exactly one 'zeebe:taskDefinition'";
 
   /** The agents also use features of Camunda 8.10. */

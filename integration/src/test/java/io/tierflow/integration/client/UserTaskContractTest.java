@@ -120,7 +120,7 @@ class UserTaskContractTest extends ClusterTest {
       textBlock =
           """
           POST  | /assignment       | {'assignee':' '}                      | assignee must not be blank
-          POST  | /assignment       | {'assignee':'a','action':'escalate'}  | custom action
+          POST  | /assignment       | {'assignee':'a','action':[1]}         | action
           PATCH | ""                | {}                                    | changeset must have
           PATCH | ""                | {'changeset':{'priority':101}}        | from 0 to 100
           PATCH | ""                | {'changeset':{'dueDate':'tomorrow'}}  | changeset.dueDate

@@ -29,7 +29,8 @@ record IndexSearches(Searches searches, Refresher refresher, Executor pool) {
   /** An answer shares its connection with the Raft groups. */
   private static final int MAX_ANSWER_BYTES = 4 << 20;
 
-  private static final Set<String> OPEN_STATES = Set.of("ACTIVE", "CREATED");
+  private static final Set<String> OPEN_STATES =
+      Set.of("ACTIVE", "CREATED", "CREATING", "ASSIGNING", "UPDATING", "COMPLETING");
 
   /** An item may have ended too recently for the index, so a miss waits for its slot's events. */
   void submitQuery(SearchQuery query, Consumer<SearchAnswer> callback) {

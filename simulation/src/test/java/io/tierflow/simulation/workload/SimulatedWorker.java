@@ -1,10 +1,12 @@
 package io.tierflow.simulation.workload;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.WorkerCounts;
@@ -20,6 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /** Streams or polls one job type from a random gateway, and changes gateways now and then. */
 final class SimulatedWorker {
+  /** A task listener that sees this variable denies the change, with its value as the reason. */
+  static final String DENIAL_VARIABLE = "denial";
+
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedWorker.class);
   private static final long POLL_DELAY_NANOS = 20_000_000;
   private static final Latency CONNECTION_LIFETIME = Latency.ofMillis(2_000, 10_000);
@@ -113,15 +118,23 @@ final class SimulatedWorker {
     long jobKey = job.getLease().getJobKey();
     String errorCode = Commands.parseVariables(job.getCustomHeaders()).path("errorCode").asText();
     if (errorCode.isEmpty()) {
-      completeJob(jobKey);
+      completeJob(job);
     } else {
       workload.getClient().sendOnce(Commands.throwError(jobKey, errorCode), null, _ -> {});
     }
   }
 
-  private void completeJob(long jobKey) {
+  private void completeJob(LeasedJob job) {
+    long jobKey = job.getLease().getJobKey();
     int receipt = workload.getJobHistory().beginCompletion(jobKey);
     Request.Builder request = Commands.completeJob(jobKey, receipt);
+    if (job.getListener().hasProperties()) {
+      CompleteJob.Builder completion = request.getCompleteJobBuilder().clearVariables();
+      JsonNode reason = Commands.parseVariables(job.getVariables()).get(DENIAL_VARIABLE);
+      if (reason != null) {
+        completion.setDenialReason(reason.asText());
+      }
+    }
     Consumer<CallResult> onResult =
         result -> workload.getJobHistory().endCompletion(jobKey, receipt, result);
     if (profile.errorProbability() == 0 || random.nextBoolean()) {

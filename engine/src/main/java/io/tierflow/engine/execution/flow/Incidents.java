@@ -64,7 +64,7 @@ public final class Incidents {
             .setInstanceKey(element.getProcess().getKey())
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
-            .setElementInstanceKey(element.getKey())
+            .setElementInstanceKey(element.getPublicElement().getKey())
             .setJobKey(hasFailedJob(element) ? element.getKey() : 0)
             .setErrorType(type.name())
             .setErrorMessage(UnicodeText.truncateText(text, MAX_MESSAGE_LENGTH))
@@ -74,7 +74,7 @@ public final class Incidents {
             .setInstance(element.getInstance().getRef())
             .setView(view)
             .build();
-    element.indexKey();
+    element.getPublicElement().indexKey();
     element.editDetails().setIncidentKey(incidentKey).setHadIncident(true);
     execution
         .getListedRecords()

@@ -7,6 +7,7 @@ import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.expression.VariableMappings;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.codec.Records;
@@ -288,6 +289,11 @@ public final class Interpreter {
       execution.getStepGuard().beginStep(execution.getState(), element);
       switch (element.getState()) {
         case ACTIVATING -> runActivation(element, behavior);
+        case STARTING -> {
+          if (!element.hasLiveChildren()) {
+            startElement(element, behavior);
+          }
+        }
         case COMPLETING, LEAVING -> runCompletion(element, behavior);
         default -> behavior.resumeElement(execution, element);
       }
@@ -316,18 +322,55 @@ public final class Interpreter {
       }
       element.getVariables().setLocal(input.name(), input.value());
     }
+    if (tryStartListeners(element, Listener.Event.START)) {
+      element.setState(ElementState.STARTING);
+      return;
+    }
     try {
-      element.setState(ElementState.ACTIVE);
-      execution.getEvents().subscribeEvents(element, node.getBoundaryEvents());
-      behavior.start(execution, element);
+      startElement(element, behavior);
     } catch (StepFailure failure) {
       // The retry must evaluate the input mappings against the variables that the user corrects.
-      releaseWaits(element);
       inputs.forEach(input -> element.getVariables().removeLocal(input.name()));
       element.getVariables().setLocal(shadowed);
-      element.setState(ElementState.ACTIVATING);
       throw failure;
     }
+  }
+
+  private void startElement(Element element, Behavior behavior) throws StepFailure {
+    ElementState previousState = element.getState();
+    try {
+      element.setState(ElementState.ACTIVE);
+      execution.getEvents().subscribeEvents(element, element.getNode().getBoundaryEvents());
+      behavior.start(execution, element);
+    } catch (StepFailure failure) {
+      releaseWaits(element);
+      element.setState(previousState);
+      throw failure;
+    }
+  }
+
+  /**
+   * Returns false if {@code owner} has no listener for {@code event}. Otherwise one listener at a
+   * time is its only live child, and it takes its next step after the last.
+   */
+  public boolean tryStartListeners(Element owner, Listener.Event event) {
+    Listener first = owner.getNode().findListener(event);
+    if (first != null) {
+      activateElement(owner, first);
+    }
+    return first != null;
+  }
+
+  /** Passes {@code variables} on from {@code element} as its output mappings would. */
+  public static void mergeOutputs(Element element, List<JsonVariable> variables) {
+    getOutputScope(element).mergeVariables(variables);
+    keepLoopResult(element, variables);
+  }
+
+  /** The outputs of a loop's instance must reach its own output element. */
+  private static VariableScope getOutputScope(Element element) {
+    boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
+    return (isLoopInstance || element.isRoot() ? element : element.getParent()).getVariables();
   }
 
   private void runCompletion(Element element, Behavior behavior) throws StepFailure {
@@ -339,18 +382,18 @@ public final class Interpreter {
     if (element.getState() == ElementState.COMPLETING) {
       VariableMappings mappings = element.getNode().getOutputMappings();
       if (!mappings.isEmpty()) {
-        // The outputs of a loop's instance must reach its own output element.
-        boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
-        VariableScope destination =
-            (isLoopInstance || element.isRoot() ? element : element.getParent()).getVariables();
-        List<JsonVariable> outputs = evaluateMappings(element, mappings, destination);
-        destination.mergeVariables(outputs);
-        keepLoopResult(element, outputs);
+        mergeOutputs(element, evaluateMappings(element, mappings, getOutputScope(element)));
       }
       element.setState(ElementState.LEAVING);
+      tryStartListeners(element, Listener.Event.END);
+    }
+    if (element.getNode().findListener(Listener.Event.END) != null && element.hasLiveChildren()) {
+      return;
     }
     if (!element.isRoot()) {
-      getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
+      if (!(element.getNode() instanceof Listener)) {
+        getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
+      }
       behavior.leaveElement(execution, element);
       Compensations.recordCompletion(element);
     }

@@ -9,6 +9,7 @@ import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.ElementState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,13 +75,15 @@ public final class Joins {
 
   /**
    * In BPMN 2.0, a gateway takes its tokens and passes them on at once. Here that takes several
-   * steps, between which the tokens are on none of the flows that another firing must consider.
+   * steps, between which the tokens are on none of the flows that another firing must consider. A
+   * gateway that waits for a listener or has an incident is a position like any other.
    */
   private static boolean hasFiringGateway(Element scope) {
     for (Element child = scope.findLastLiveChild();
         child != null;
         child = child.findPreviousLiveSibling()) {
       if (child.getNode() instanceof InclusiveGateway
+          && child.getState() != ElementState.STARTING
           && !JoinIncidents.isIncidentOwner(child)
           && child.getDetails().getIncidentKey() == 0) {
         return true;

@@ -5,10 +5,8 @@ import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
-import io.tierflow.engine.execution.DueTasks;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.hold.ResultWaiters;
-import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
@@ -77,15 +75,7 @@ public final class Lifecycle {
     }
     long key = root.getKey();
     Response result = isCompleted ? createResult(root) : createCancellation(key);
-    ByteString resultKey = RecordKind.RESULT.createKey(key);
-    execution.getTransaction().put(resultKey, result.toByteString());
-    DueTasks tasks = execution.getDueTasks();
-    if (instance.getAttributes().getHasIdempotentResult()) {
-      tasks.scheduleDeletion(resultKey, Limits.IDEMPOTENCY_RETENTION_MILLIS);
-    } else {
-      long dueMillis = execution.getTimeMillis() + Limits.REQUEST_RETENTION_MILLIS;
-      tasks.scheduleTask(dueMillis, DueTask.newBuilder().setRecordExpiry(resultKey));
-    }
+    Results.putResult(execution, key, result, instance.getAttributes().getHasIdempotentResult());
     ResultWaiters waiters = execution.getServices().resultWaiters();
     execution.getTransaction().runAfterSuccess(() -> waiters.answerWaiters(key, result));
   }

@@ -67,6 +67,12 @@ public final class Jobs {
   /** Creates the element's job. An empty {@code headersJson} selects the headers of the model. */
   public void createJob(Element element, JobDefinition definition, String headersJson)
       throws StepFailure {
+    createJob(element, definition, JobRecord.newBuilder().setHeadersJson(headersJson));
+  }
+
+  /** Creates the element's job from {@code job}, which lacks the type and the retries. */
+  public void createJob(Element element, JobDefinition definition, JobRecord.Builder job)
+      throws StepFailure {
     String type = execution.getEvents().evaluateName(element, "job type", definition.type());
     long nowMillis = execution.getTimeMillis();
     int retries =
@@ -78,13 +84,8 @@ public final class Jobs {
       execution.getServices().requestRecords().moveCompletions(execution, element.getInstance());
       element.getInstance().startKeyBlock();
     }
-    element
-        .editDetails()
-        .getJobBuilder()
-        .setType(type)
-        .setRetries(retries)
-        .setHeadersJson(headersJson);
-    execution.getState().getBudget().chargeBytes(headersJson.length());
+    element.editDetails().setJob(job.setType(type).setRetries(retries));
+    execution.getState().getBudget().chargeBytes(job.getHeadersJson().length());
     execution.getEventRecorder().recordJob(element, Job.State.CREATED);
     addActivatable(element);
   }
@@ -343,11 +344,14 @@ public final class Jobs {
             .setRootInstanceKey(element.getInstance().getKey())
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
-            .setElementInstanceKey(element.getKey())
+            .setElementInstanceKey(element.getPublicElement().getKey())
             .setCustomHeaders(headers)
             .setRetries(element.getDetails().getJob().getRetries())
             .setVariables(Records.joinVariables(variables))
             .addAllTags(element.getInstance().getAttributes().getTagsList());
+    if (element.getDetails().getJob().hasListener()) {
+      job.setListener(element.getDetails().getJob().getListener());
+    }
     int byteCount = job.getVariables().size() + job.getCustomHeaders().size();
     pushedBytes += byteCount;
     execution.getState().getBudget().chargeBytes(byteCount);

@@ -3,6 +3,7 @@ package io.tierflow.engine.state.instance;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.engine.codec.RecordWriter;
@@ -126,6 +127,17 @@ public final class Element {
     return scope;
   }
 
+  /** Returns the element that clients see in place of this one: a listener's owner, or itself. */
+  public Element getPublicElement() {
+    return getNode() instanceof Listener ? getParent() : this;
+  }
+
+  /** Returns this element or its listener, if that has the incident, and otherwise null. */
+  public @Nullable Element findIncidentHolder(long incidentKey) {
+    Element holder = getDetails().getIncidentKey() == incidentKey ? this : findLastLiveChild();
+    return holder != null && holder.getDetails().getIncidentKey() == incidentKey ? holder : null;
+  }
+
   public Definition getDefinition() {
     if (definition == null) {
       definition =
@@ -158,6 +170,7 @@ public final class Element {
     }
     return switch (getNode()) {
       case JobTask task -> task.getJob().headersJson();
+      case Listener listener -> listener.getJob().headersJson();
       case ThrowEvent event
           when event.getDefinition() instanceof EventDefinition.MessageJob message ->
           message.job().headersJson();

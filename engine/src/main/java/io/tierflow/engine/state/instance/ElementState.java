@@ -7,10 +7,12 @@ public enum ElementState {
   ACTIVATING,
   /** Output mappings are outstanding. */
   COMPLETING,
-  /** The choice of outgoing flows is outstanding. */
+  /** The end listeners and the choice of outgoing flows are outstanding. */
   LEAVING,
   /** As {@link #ENDED}, but anywhere among its siblings. Only version 0.1.0 wrote it. */
   TERMINATING,
   /** The element has completed or was terminated, and is removed after its descendants. */
-  ENDED
+  ENDED,
+  /** The inputs are mapped. Boundary events and the behavior's start follow the start listeners. */
+  STARTING
 }

@@ -190,6 +190,15 @@ public final class VariableScope implements VariableLookup {
     }
   }
 
+  /** Applies a client's update, which is local to this scope or merged from it. */
+  public void updateVariables(List<JsonVariable> variables, boolean isLocal) {
+    if (isLocal) {
+      setLocal(variables);
+    } else {
+      mergeVariables(variables);
+    }
+  }
+
   long getElementKey() {
     return element.getKey();
   }

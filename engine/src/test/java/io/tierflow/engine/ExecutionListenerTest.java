@@ -1,0 +1,278 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createListeners;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMappings;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static io.tierflow.engine.TestClient.parseVariables;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.ListenerJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response.Status;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExecutionListenerTest extends EngineFixture {
+  private final EventReplay replay = new EventReplay(cluster);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void runInOrderBetweenTheMappingsAndTheWork(String fault) {
+    String listeners = createExecutionListeners("end last", "start first", "start second");
+    String mappings = createMappings("input mapped=1", "output result=done");
+    long key =
+        deployAndStart("{}", connectItems(START, createTask("work", listeners, mappings), END));
+
+    assertThat(client.activateJobs("second")).isEmpty();
+    assertThat(client.completeJob("first", "{'a':2}")).isEqualTo(Map.of("mapped", "1"));
+    injectFault(fault);
+    assertThat(client.activateJobs("work")).isEmpty();
+    assertThat(client.completeJob("second", "{'b':3}")).containsOnlyKeys("mapped", "a");
+    assertThat(client.completeJob("work", "{'done':4}")).containsOnlyKeys("mapped", "a", "b");
+    injectFault(fault);
+    assertThat(client.completeJob("last", "{'c':5}")).containsEntry("result", "4");
+
+    assertThat(client.awaitResult(key)).isEqualTo(Map.of("result", "4", "c", "5"));
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void jobsAndEventsNameTheOwner() {
+    cluster.historyLevel = Level.ELEMENTS;
+    String headers = "<zeebe:taskHeaders><zeebe:header key='a' value='b'/></zeebe:taskHeaders>";
+    deployAndStart(
+        "{}",
+        connectItems(START, createTask("work", createExecutionListeners("start first"), headers)));
+
+    LeasedJob listener = client.activateJob("first");
+    client.completeJob(listener, "{}");
+    LeasedJob work = client.activateJob("work");
+
+    assertThat(listener.getListener().getEvent()).isEqualTo(ListenerJob.Event.START);
+    assertThat(work.hasListener()).isFalse();
+    assertThat(listener)
+        .returns("work", LeasedJob::getElementId)
+        .returns(work.getElementInstanceKey(), LeasedJob::getElementInstanceKey)
+        .returns(work.getCustomHeaders(), LeasedJob::getCustomHeaders);
+    List<Event> events = replay.readEvents();
+    assertThat(events)
+        .filteredOn(event -> event.getElement().getElementId().equals("work"))
+        .hasSize(1);
+    assertThat(events)
+        .filteredOn(Event::hasJob)
+        .allMatch(event -> event.getJob().getElementInstanceKey() == work.getElementInstanceKey())
+        .map(event -> event.getJob().getListenerEventType() + " " + event.getJob().getState())
+        .containsExactly("START CREATED", "START COMPLETED", " CREATED");
+  }
+
+  @Test
+  void aRepeatedCompletionDoesNotCompleteTheOwnersJob() {
+    deployAndStart(
+        "{}", connectItems(START, createTask("work", createExecutionListeners("start first"))));
+    long jobKey = client.activateJob("first").getLease().getJobKey();
+    Request.Builder completion = client.createCompleteRequest(jobKey, "{}");
+    client.sendAndExpectOk(completion);
+
+    client.sendAndExpectOk(completion.setIsRetry(true));
+    assertThat(client.sendRequest(client.createCompleteRequest(jobKey, "{}")).getStatus())
+        .isEqualTo(Status.NOT_FOUND);
+
+    assertThat(client.activateJobs("work")).hasSize(1);
+  }
+
+  @Test
+  void aStartListenerSuppliesTheCorrelationKeyAndTheConditions() {
+    String listener = createExtensions(createExecutionListeners("start first"));
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createCatch("receive", listener, createMessage("scan")),
+                createNode("exclusiveGateway", "choice", listener),
+                "=isLate",
+                END),
+            connectItems("choice", "=not(isLate)", createTask("wrong")));
+
+    client.completeJob("first", "{'key':'other'}");
+    client.publishMessage("scan", "other", 0, "{}");
+    client.completeJob("first", "{'isLate':true}");
+
+    assertThat(client.awaitResult(key)).isEmpty();
+  }
+
+  @Test
+  void theListenersOfACalledProcessSetItsOwnVariables() {
+    client.deployResource(
+        Models.createProcess(
+            "child",
+            createExtensions(createExecutionListeners("start first", "end last")),
+            connectItems(START, END)));
+    String call = "<zeebe:calledElement processId='child'/>";
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createNode(
+                    "callActivity",
+                    "call",
+                    createExtensions(
+                        call,
+                        createExecutionListeners("start before"),
+                        createMappings("output sum=a + b")))));
+
+    client.completeJob("before", "{'passed':0}");
+    assertThat(client.completeJob("first", "{'a':1}")).containsOnlyKeys("passed");
+    client.completeJob("last", "{'b':2}");
+
+    assertThat(client.awaitResult(key)).isEqualTo(Map.of("sum", "3"));
+  }
+
+  @Test
+  void eachInstanceOfALoopHasItsListeners() {
+    String loop = createLoop(false, "outputCollection='results' outputElement='=result'", "");
+    String task =
+        createNode("task", "each", createExtensions(createExecutionListeners("end last")), loop);
+    long key = deployAndStart("{'items':[1,2,3]}", connectItems(START, task, END));
+
+    for (LeasedJob job : client.activateJobs("last").reversed()) {
+      client.completeJob(job, "{'result':" + parseVariables(job.getVariables()).get("item") + "0}");
+    }
+
+    assertThat(client.awaitResult(key)).containsEntry("results", "[10,20,30]");
+  }
+
+  @Test
+  void anIncidentRepeatsOnlyTheFailedListener() {
+    String listeners = createExecutionListeners("start first", "start =type");
+    long key = deployAndStart("{}", connectItems(START, createTask("work", listeners), END));
+    LeasedJob first = client.activateJob("first");
+    client.completeJob(first, "{}");
+
+    IncidentView incident = client.getIncident(key);
+    assertThat(incident.getElementInstanceKey()).isEqualTo(first.getElementInstanceKey());
+    client.setVariables(incident.getElementInstanceKey(), "{'type':'second'}");
+    assertThat(client.resolveIncident(incident.getIncidentKey()).getStatus()).isEqualTo(Status.OK);
+    long jobKey = client.activateJob("second").getLease().getJobKey();
+    Request.Builder failure = client.startRequestForKey(jobKey);
+    failure.getFailJobBuilder().setJobKey(jobKey);
+    client.sendAndExpectOk(failure);
+
+    incident = client.getIncident(key);
+    assertThat(incident.getJobKey()).isEqualTo(jobKey);
+    Request.Builder update = client.startRequestForKey(jobKey);
+    update.getUpdateJobBuilder().setJobKey(jobKey).setRetries(1);
+    client.sendAndExpectOk(update);
+    assertThat(client.resolveIncident(incident.getIncidentKey()).getStatus()).isEqualTo(Status.OK);
+
+    assertThat(client.activateJobs("first")).isEmpty();
+    client.completeJob("second", "{}");
+    assertThat(client.activateJobs("work")).hasSize(1);
+  }
+
+  @Test
+  void aFailedStartKeepsTheResultsOfItsListeners() {
+    String listener = createExtensions(createExecutionListeners("start first"));
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createCatch("receive", listener, createMessage("scan")),
+                createTask("work")));
+    client.completeJob("first", "{'key':null}");
+
+    IncidentView incident = client.getIncident(key);
+    client.setVariables(incident.getElementInstanceKey(), "{'key':'k'}");
+    client.resolveIncident(incident.getIncidentKey());
+    client.publishMessage("scan", "k", 0, "{}");
+
+    assertThat(client.activateJobs("first")).isEmpty();
+    assertThat(client.activateJobs("work")).hasSize(1);
+  }
+
+  @Test
+  void aListenerCannotThrowAnErrorOrDeny() {
+    long key =
+        deployAndStart(
+            "{}", connectItems(START, createTask("work", createExecutionListeners("start first"))));
+    LeasedJob job = client.activateJob("first");
+    Request.Builder denial = client.createCompleteRequest(job.getLease().getJobKey(), "{}");
+    denial.getCompleteJobBuilder().setDenialReason("");
+
+    assertThat(throwError(job, "E1", "{}").getStatus()).isEqualTo(Status.FAILED_PRECONDITION);
+    assertThat(client.sendRequest(denial).getStatus()).isEqualTo(Status.INVALID_ARGUMENT);
+
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void aBoundaryEventWaitsOnlyBetweenTheListeners() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createTask("work", createExecutionListeners("start first", "end last")),
+                END),
+            connectItems(
+                createBoundary("timeout", "work", true, createTimer("timeDuration", "PT1H")),
+                createTask("late")));
+
+    cluster.advanceTime(7_200_000);
+    client.completeJob("first", "{}");
+    client.completeJob("work", "{}");
+    cluster.advanceTime(7_200_000);
+    client.completeJob("last", "{}");
+
+    assertThat(client.awaitResult(key)).isEmpty();
+  }
+
+  @Test
+  void aJoinFiresWhileAnotherInclusiveGatewayWaitsForItsListener() {
+    String listener = createExtensions(createExecutionListeners("start first"));
+    deployAndStart(
+        "{}",
+        connectItems(
+            START,
+            createNode("parallelGateway", "fork"),
+            createNode("inclusiveGateway", "slow", listener),
+            END),
+        connectItems(
+            "fork",
+            createTask("left"),
+            createNode("exclusiveGateway", "choice"),
+            "=true",
+            createNode("inclusiveGateway", "join"),
+            createTask("joined")),
+        connectItems("choice", "=false", createNode("task", "unused"), "join"));
+
+    client.completeJob("left", "{}");
+
+    assertThat(client.activateJobs("joined")).hasSize(1);
+    assertThat(client.activateJobs("first")).hasSize(1);
+  }
+
+  private static String createExecutionListeners(String... listeners) {
+    return createListeners("execution", listeners);
+  }
+}
