@@ -20,6 +20,7 @@ final class Statistics {
   long deleteCount;
   long writtenBytes;
   long slotCommandCount;
+
   long maxMutationCount;
   long scannedRangeCount;
   long scannedRecordCount;

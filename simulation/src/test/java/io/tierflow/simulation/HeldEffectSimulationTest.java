@@ -193,7 +193,7 @@ class HeldEffectSimulationTest {
   }
 
   /** Returns the key of an instance in the partition that does not own {@code correlationKey}. */
-  private static long createInOtherPartition(
+  static long createInOtherPartition(
       Scenario scenario, Request.Builder creation, String correlationKey) {
     Request request =
         creation

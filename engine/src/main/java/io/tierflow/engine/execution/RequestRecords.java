@@ -114,12 +114,12 @@ public final class RequestRecords {
   /** Gives each completion that {@code instance} holds a record of its own. */
   public void moveCompletions(TransactionContext execution, Instance instance) {
     Transaction transaction = execution.getTransaction();
-    for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
+    for (CompletionRecord completion : instance.getCompletions()) {
       KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());
       key.addBytes(completion.getRequestId().toByteArray());
       index.putEntry(transaction, key.build(), Response.getDefaultInstance());
     }
-    instance.editAttributes().clearCompletions();
+    instance.getCompletions().clear();
   }
 
   /**

@@ -59,6 +59,13 @@ final class HeldCalls {
         sendResponse(call, response);
       }
     }
+
+    /** Like {@link #answerCall}, for a response that depends only on committed state. */
+    void answerCommittedCall(Response response) {
+      if (endHold()) {
+        host.sendCommittedResponse(call.gateway(), addressResponse(call, response));
+      }
+    }
   }
 
   HeldCalls(EngineHost host) {
@@ -89,7 +96,13 @@ final class HeldCalls {
   }
 
   void sendResponse(GatewayCall call, Response response) {
-    host.sendResponse(call.gateway(), response.toBuilder().setCallId(call.callId()).build());
+    host.sendResponse(call.gateway(), addressResponse(call, response));
+  }
+
+  private static Response addressResponse(GatewayCall call, Response response) {
+    return response.getCallId() == call.callId()
+        ? response
+        : response.toBuilder().setCallId(call.callId()).build();
   }
 
   static Response createStatus(Response.Status status) {

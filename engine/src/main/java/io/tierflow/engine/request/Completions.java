@@ -39,7 +39,7 @@ final class Completions {
   boolean isRecordedInInstance() {
     Instance instance = execution.getState().findInstanceOfKey(jobKey);
     return instance != null
-        && instance.getAttributes().getCompletionsList().stream()
+        && instance.getCompletions().stream()
             .anyMatch(completion -> completion.getRequestId().equals(requestId));
   }
 
@@ -48,15 +48,16 @@ final class Completions {
     Instance instance = execution.getState().findInstanceOfKey(jobKey);
     if (instance == null
         || !instance.isInKeyBlock(jobKey)
-        || instance.getAttributes().getCompletionsCount() >= MAX_INLINE_COUNT) {
+        || instance.getCompletions().size() >= MAX_INLINE_COUNT) {
       return false;
     }
     instance
-        .editAttributes()
-        .addCompletions(
+        .getCompletions()
+        .add(
             CompletionRecord.newBuilder()
                 .setRequestId(requestId)
-                .setExpiryMillis(RequestRecords.getExpiryMillis(request)));
+                .setExpiryMillis(RequestRecords.getExpiryMillis(request))
+                .build());
     return true;
   }
 }

@@ -133,7 +133,7 @@ final class MessageCommands {
   private boolean hasUnexpiredId(Channel channel, BufferedMessage message) {
     return message.getExpiryMillis() > execution.getTimeMillis()
         || (message.getTimeToLiveMillis() > 0
-            && (LiveMessages.isLive(channel, message.getKey())
+            && (channel.getUnansweredMessages().isHeldAsLive(message.getPosition())
                 || execution.getPendingStarts().isPending(message.getKey())));
   }
 

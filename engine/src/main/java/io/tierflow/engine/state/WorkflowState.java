@@ -18,6 +18,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,9 @@ public final class WorkflowState extends SlotRecords {
 
   private @Nullable VariableListener variableListener;
 
-  public WorkflowState(Transaction transaction, DefinitionCache cache) {
-    super(transaction, cache);
+  public WorkflowState(
+      Transaction transaction, DefinitionCache cache, LongPredicate earlyAnswerKeys) {
+    super(transaction, cache, earlyAnswerKeys);
   }
 
   /** Applies to the instances that are loaded or created from now on. */

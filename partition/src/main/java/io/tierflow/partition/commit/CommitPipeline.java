@@ -50,6 +50,8 @@ public final class CommitPipeline {
   private long unappliedBytes;
   private PendingEntry entry = new PendingEntry();
   private EffectBatch effects = new EffectBatch();
+  private @Nullable EffectBatch committedEffects;
+  private long lastCommitNanos;
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
   private @Nullable List<Mutation> recordedMutations;
   private boolean headerWriteRequested;
@@ -81,6 +83,15 @@ public final class CommitPipeline {
   public EffectBatch openEffects() {
     environment.proposalTrigger.requestRun();
     return effects;
+  }
+
+  /** Returns effects that state only committed facts. They leave when the running tasks end. */
+  public EffectBatch openCommittedEffects() {
+    if (committedEffects == null) {
+      committedEffects = new EffectBatch();
+      environment.proposalTrigger.requestRun();
+    }
+    return committedEffects;
   }
 
   /** Reports {@code sample} with the effects of the next entry, if there are any. */
@@ -163,6 +174,11 @@ public final class CommitPipeline {
    * partition. See journal/movable-loops.md.
    */
   public void proposeBatch() {
+    EffectBatch committed = committedEffects;
+    if (committed != null) {
+      committedEffects = null;
+      releaseEffects(committed, environment.context.loop().getMonotonicNanos());
+    }
     if (unreleasedBatchCount == 0) {
       proposeWithoutDelay();
     } else if (holdTimer == null && hasPendingBatch()) {
@@ -241,12 +257,17 @@ public final class CommitPipeline {
     environment.congestion.recordCommit(commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
     batchEffects.attachTimings(proposalNanos, commitNanos);
+    lastCommitNanos = commitNanos;
+    releaseEffects(batchEffects, nowNanos);
+  }
+
+  private void releaseEffects(EffectBatch batchEffects, long nowNanos) {
     batchEffects.releaseEffects(
         environment,
         leader,
         counters,
         (nodeId, responseCount) ->
             creditGrants.grantCredit(
-                nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
+                nodeId, responseCount, queuedCommandCount.getAsInt(), lastCommitNanos, nowNanos));
   }
 }

@@ -222,7 +222,11 @@ final class Deliveries {
     int appliedCount = 0;
     while (appliedCount < messages.size()
         && messages.get(appliedCount).getKey() <= lastAppliedKey) {
-      consumeMessage(cursor, subscriber, messages.get(appliedCount++));
+      DeliveredMessage message = messages.get(appliedCount++);
+      consumeMessage(cursor, subscriber, message);
+      if (!isLocal(subscriber.getKey())) {
+        EarlyAnswers.onApplied(execution, channel, message.getKey());
+      }
     }
     if (delivery.getIsLive() && appliedCount == 0 && hasEnded && !channel.isSignal()) {
       group.setReturnedDelivery(true);

@@ -91,12 +91,7 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     this.stored = stored;
     this.embeddingMailbox = embeddingMailbox;
 
-    for (int index = getAttributes().getCompletionsCount() - 1; index >= 0; index--) {
-      if (getAttributes().getCompletions(index).getExpiryMillis()
-          <= state.getTransaction().getTimeMillis()) {
-        editAttributes().removeCompletions(index);
-      }
-    }
+    removeExpiredCompletions(state.getTransaction().getTimeMillis());
     mayHideRemoval =
         getAttributes().getUndrainedSubscriptionCount() > 0 || getAttributes().hasStepQueue();
     this.elements = new SpillMap<>(state, this, ELEMENTS, reader);

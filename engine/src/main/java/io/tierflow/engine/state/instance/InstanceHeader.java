@@ -4,8 +4,12 @@ import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of an {@link Instance} that precede its elements, and their encoding. */
 public class InstanceHeader {
@@ -18,6 +22,10 @@ public class InstanceHeader {
   long logicalMillis;
 
   private int historyLevel;
+  private RecordSection storedCompletions = RecordSection.EMPTY;
+
+  /** Null until they are decoded. */
+  private @Nullable List<CompletionRecord> completions;
 
   /** How many of the keys that follow the current block's first have been given to jobs. */
   int usedBlockKeyCount;
@@ -32,6 +40,7 @@ public class InstanceHeader {
     if (reader.getVersion() >= 4) {
       this.logicalMillis = reader.readLong();
       this.historyLevel = reader.readInt();
+      this.storedCompletions = reader.readSection();
     } else {
       upgradeAttributes(reader.getVersion());
     }
@@ -59,19 +68,42 @@ public class InstanceHeader {
     historyLevel = level;
   }
 
+  /** Returns a mutable list of the request records of job completions. */
+  public final List<CompletionRecord> getCompletions() {
+    if (completions == null) {
+      completions = InlineCompletions.decodeRecords(storedCompletions);
+    }
+    return completions;
+  }
+
+  final void removeExpiredCompletions(long nowMillis) {
+    if (completions != null || InlineCompletions.hasExpiredRecord(storedCompletions, nowMillis)) {
+      getCompletions().removeIf(completion -> completion.getExpiryMillis() <= nowMillis);
+    }
+  }
+
   final void encodeHeader(RecordWriter writer) {
     writer.writeLong(usedBlockKeyCount);
     if (writer.getVersion() < 4) {
-      editAttributes().setLogicalMillis(logicalMillis).setHistoryLevel(historyLevel);
+      editAttributes()
+          .setLogicalMillis(logicalMillis)
+          .setHistoryLevel(historyLevel)
+          .addAllCompletions(getCompletions());
     }
     if (attributes instanceof InstanceAttributes.Builder edited) {
       writer.writeMessage(edited.build());
     } else {
       writer.writeSection(storedAttributes);
     }
-    if (writer.getVersion() >= 4) {
-      writer.writeLong(logicalMillis);
-      writer.writeLong(historyLevel);
+    if (writer.getVersion() < 4) {
+      return;
+    }
+    writer.writeLong(logicalMillis);
+    writer.writeLong(historyLevel);
+    if (completions == null) {
+      writer.writeSection(storedCompletions);
+    } else {
+      InlineCompletions.writeSection(completions, writer);
     }
   }
 
@@ -85,6 +117,7 @@ public class InstanceHeader {
     Version3TimeMigration.migrateAttributes(upgraded);
     logicalMillis = upgraded.getLogicalMillis();
     historyLevel = upgraded.getHistoryLevel();
-    upgraded.clearLogicalMillis().clearHistoryLevel();
+    completions = new ArrayList<>(upgraded.getCompletionsList());
+    upgraded.clearLogicalMillis().clearHistoryLevel().clearCompletions();
   }
 }

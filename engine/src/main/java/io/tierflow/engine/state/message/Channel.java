@@ -55,9 +55,10 @@ public final class Channel {
 
   private long firstHeldPosition;
   private long unconsumedPosition;
+  private long earlyAnswerKey;
 
-  /** {@link #completeUpgrade} has run in this transaction. */
-  private boolean isUpgradeComplete;
+  /** {@link #completeLoading} has run in this transaction. */
+  private boolean isLoadingComplete;
 
   Channel(SlotRecords state, Mailbox mailbox, String name, RecordReader reader) {
     this.state = state;
@@ -73,6 +74,7 @@ public final class Channel {
     if (reader.getVersion() >= 4) {
       this.firstHeldPosition = reader.readLong();
       this.unconsumedPosition = reader.readLong();
+      this.earlyAnswerKey = reader.readKey();
     } else {
       upgradeAttributes();
     }
@@ -126,6 +128,19 @@ public final class Channel {
 
   public void setFirstHeldPosition(long position) {
     firstHeldPosition = position;
+    earlyAnswerKey = 0;
+  }
+
+  /**
+   * Returns the key of the first held message if its publication may be answered before this record
+   * shows that, or else 0. See {@code EarlyAnswers}.
+   */
+  public long getEarlyAnswerKey() {
+    return earlyAnswerKey;
+  }
+
+  public void setEarlyAnswerKey(long messageKey) {
+    earlyAnswerKey = messageKey;
   }
 
   /** Returns from where the messages are neither consumed nor counted as expired, or 0. */
@@ -150,17 +165,22 @@ public final class Channel {
     return new UnansweredMessages(state, this);
   }
 
-  /** Does the part of an upgrade that reads other records. Must precede any change. */
-  public void completeUpgrade() {
-    if (isUpgradeComplete) {
+  /** Does the part of loading that may read other records. Must precede any change. */
+  public void completeLoading() {
+    if (isLoadingComplete) {
       return;
     }
-    isUpgradeComplete = true;
+    isLoadingComplete = true;
     if (isUpgraded && groups.getFirstLivePosition() < log.getEndPosition()) {
       firstHeldPosition = groups.getFirstLivePosition();
     }
     if (attributes.getRepairPosition() != 0) {
       getHiddenPages().revealUnpassedPages();
+    }
+    if (earlyAnswerKey != 0 && !state.ownsEarlyAnswer(earlyAnswerKey)) {
+      // An earlier leader may have answered, so the TTL counts from the publication.
+      BufferedMessage next = log.findMessage(firstHeldPosition + 1);
+      setFirstHeldPosition(next == null ? 0 : next.getPosition());
     }
   }
 
@@ -333,6 +353,7 @@ public final class Channel {
     if (writer.getVersion() >= 4) {
       writer.writeLong(firstHeldPosition);
       writer.writeLong(unconsumedPosition);
+      writer.writeKey(earlyAnswerKey);
     }
     groups.saveGroups(writer);
     subscribers.saveEntries(writer);

@@ -99,7 +99,7 @@ public final class Mailbox {
       channel = new Channel(state, this, name, new RecordReader(RecordSection.EMPTY));
       getChannels().addEntry(id, channel);
     }
-    channel.completeUpgrade();
+    channel.completeLoading();
     return channel;
   }
 

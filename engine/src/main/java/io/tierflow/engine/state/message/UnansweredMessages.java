@@ -108,7 +108,7 @@ public final class UnansweredMessages {
     channel.editAttributes().clearLegacyUnansweredStarts();
   }
 
-  private boolean isHeldAsLive(long position) {
+  public boolean isHeldAsLive(long position) {
     return channel.getFirstHeldPosition() != 0 && channel.getFirstHeldPosition() <= position;
   }
 
