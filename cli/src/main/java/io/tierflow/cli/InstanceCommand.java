@@ -1,6 +1,7 @@
 package io.tierflow.cli;
 
 import static io.tierflow.cli.ClientOptions.INSTANCE_KEY;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,7 +9,10 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultRequest;
+import io.tierflow.gateway.grpc.RepairService;
 import io.tierflow.loadtest.DurationConverter;
+import io.tierflow.protocol.schema.MigrateInstance;
+import io.tierflow.protocol.schema.ModifyInstance;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "instance",
-    description = "Creates, shows, finds or cancels process instances.",
+    description = "Creates, shows, finds, repairs or cancels process instances.",
     subcommands = {InstanceListCommand.class, InstanceHistoryCommand.class})
 final class InstanceCommand {
   @Command(name = "create", description = "Starts an instance and prints its key.")
@@ -40,17 +44,24 @@ final class InstanceCommand {
               converter = DurationConverter.class,
               description = "Wait at most this long, such as 30s, and print the final variables.")
           @Nullable Duration resultTimeout,
+      @Option(
+              names = "--start-at",
+              paramLabel = "ID",
+              description = "Start at this element instead of the start event.")
+          @Nullable List<String> startElementIds,
       @Mixin VariableOptions variables,
       @Mixin ClientOptions client)
       throws IOException {
-    CreateProcessInstanceRequest request =
+    CreateProcessInstanceRequest.Builder request =
         CreateProcessInstanceRequest.newBuilder()
             .setBpmnProcessId(processId)
             .setVersion(version)
-            .setVariables(variables.readVariables())
-            .build();
+            .setVariables(variables.readVariables());
+    requireNonNullElse(startElementIds, List.<String>of())
+        .forEach(id -> request.addStartInstructionsBuilder().setElementId(id));
     if (resultTimeout == null) {
-      var created = client.callGateway(GatewayGrpc.getCreateProcessInstanceMethod(), request);
+      var created =
+          client.callGateway(GatewayGrpc.getCreateProcessInstanceMethod(), request.build());
       client.printResult(
           describeKey(created.getProcessInstanceKey()),
           List.of("Created instance " + created.getProcessInstanceKey()));
@@ -145,6 +156,39 @@ final class InstanceCommand {
         GatewayGrpc.getCancelProcessInstanceMethod(),
         CancelProcessInstanceRequest.newBuilder().setProcessInstanceKey(instanceKey).build());
     client.printResult(describeKey(instanceKey), List.of("Cancelled instance " + instanceKey));
+  }
+
+  @Command(
+      name = "modify",
+      description = "Skips, moves, activates and terminates elements in one atomic step.")
+  void modifyInstance(
+      @Parameters(paramLabel = "KEY", description = "The instance's key.") long instanceKey,
+      @Mixin ModificationOptions modification,
+      @Mixin ClientOptions client)
+      throws IOException {
+    client.callGateway(
+        RepairService.MODIFY_INSTANCE,
+        ModifyInstance.newBuilder()
+            .setInstanceKey(instanceKey)
+            .setModification(modification.createModification())
+            .build());
+    client.printResult(describeKey(instanceKey), List.of("Modified instance " + instanceKey));
+  }
+
+  @Command(
+      name = "migrate",
+      description = "Continues an instance in another version of its process.")
+  void migrateInstance(
+      @Parameters(paramLabel = "KEY", description = "The instance's key.") long instanceKey,
+      @Mixin MigrationOptions migration,
+      @Mixin ClientOptions client) {
+    client.callGateway(
+        RepairService.MIGRATE_INSTANCE,
+        MigrateInstance.newBuilder()
+            .setInstanceKey(instanceKey)
+            .setPlan(migration.createPlan())
+            .build());
+    client.printResult(describeKey(instanceKey), List.of("Migrated instance " + instanceKey));
   }
 
   private static ObjectNode describeKey(long instanceKey) {

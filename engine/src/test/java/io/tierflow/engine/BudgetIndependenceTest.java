@@ -2,7 +2,9 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.reference.EventModel;
 import io.tierflow.engine.reference.EventModel.NamedEvent;
 import io.tierflow.engine.reference.ModelGenerator;
@@ -10,6 +12,7 @@ import io.tierflow.engine.reference.ModelWriter;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.time.Instant;
@@ -47,8 +50,19 @@ class BudgetIndependenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resultsDependOnNoCacheAndNoBudget(boolean interruptsRequests) {
+    compareModels(SEED_COUNT, interruptsRequests, false);
+  }
+
+  /** All engines get random modifications, and only the cold ones migrate to an identical model. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsKeepThatAndMigrationsChangeNoResult(boolean interruptsRequests) {
+    compareModels(SEED_COUNT / 10, interruptsRequests, true);
+  }
+
+  private static void compareModels(int seedCount, boolean interruptsRequests, boolean hasRepairs) {
     List<ObservedEngine> engines = List.of();
-    for (int index = 0; index < SEED_COUNT; index++) {
+    for (int index = 0; index < seedCount; index++) {
       long seed = FIRST_SEED + index;
       if (index % MODELS_PER_CLUSTER == 0) {
         engines = createEngines(seed, interruptsRequests);
@@ -57,7 +71,7 @@ class BudgetIndependenceTest {
       EventModel model = new EventModel(random, Instant.ofEpochMilli(beginPeriod(engines, 1)));
       List<String> history = new ArrayList<>();
       try {
-        compareEngines(engines, model, random, history);
+        compareEngines(engines, model, random, history, hasRepairs);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError(
             "Seed %d failed after %s in%n%s".formatted(seed, history, model.getXml()), e);
@@ -84,11 +98,18 @@ class BudgetIndependenceTest {
   }
 
   private static void compareEngines(
-      List<ObservedEngine> engines, EventModel model, Random random, List<String> history) {
+      List<ObservedEngine> engines,
+      EventModel model,
+      Random random,
+      List<String> history,
+      boolean hasRepairs) {
     List<ExecutableProcess> compiled = TestClient.compileResource(model.getXml());
     String variables =
         "{'a':%d,'b':%d,'o':{'x':10,'z':20}}".formatted(random.nextInt(2), random.nextInt(2));
     for (ObservedEngine engine : engines) {
+      if (hasRepairs) {
+        engine.client.deployResource(RepairClient.shiftIndexes(model.getXml()));
+      }
       engine.client.installResource(model.getXml(), compiled);
       engine.instanceKey =
           engine
@@ -103,8 +124,11 @@ class BudgetIndependenceTest {
       Input input =
           history.size() >= MAX_INPUT_COUNT || random.nextInt(30) == 0
               ? createCancellation()
-              : createInput(
-                  random, model.listEvents(observed.elementIds()), engines.getFirst().jobs);
+              : hasRepairs && random.nextBoolean()
+                  ? createRepair(random, engines.getFirst())
+                  : createInput(
+                      random, model.listEvents(observed.elementIds()), engines.getFirst().jobs);
+
       int periodCount = random.nextInt(3) == 0 ? 1 + random.nextInt(3) : 0;
       history.add(input.description() + " after " + periodCount + " periods");
       beginPeriod(engines, periodCount);
@@ -181,6 +205,40 @@ class BudgetIndependenceTest {
         });
   }
 
+  private static Input createRepair(Random random, ObservedEngine warm) {
+    int index = random.nextInt(warm.processes.size());
+    InstanceView view = warm.processes.get(index);
+    if (random.nextInt(3) > 0 || view.getActiveElementsCount() == 0) {
+      // Any change advances the instance's logical time.
+      return new Input(
+          "migrate process " + index,
+          engine ->
+              engine.isCold
+                  ? new RepairClient(engine.client).createSwapRequest(engine.processes.get(index))
+                  : createUpdate("{}").factory().apply(engine));
+    }
+    List<BpmnElement> elements =
+        warm.client.getProcess(view.getDefinition().getProcessId()).getElements().stream()
+            .filter(FlowNode.class::isInstance)
+            .toList();
+    String sourceId =
+        view.getActiveElements(random.nextInt(view.getActiveElementsCount())).getElementId();
+    String targetId = elements.get(random.nextInt(elements.size())).getId();
+    Modification.Builder modification =
+        switch (random.nextInt(4)) {
+          case 0 ->
+              Modification.newBuilder().addActivations(RepairClient.createActivation(targetId));
+          case 1 -> Modification.newBuilder().addTerminations(RepairClient.selectId(sourceId));
+          case 2 -> Modification.newBuilder().addSkips(RepairClient.selectId(sourceId));
+          default -> RepairClient.createMove(sourceId, targetId);
+        };
+    return new Input(
+        "modify process " + index + ": " + modification,
+        engine ->
+            new RepairClient(engine.client)
+                .createModifyRequest(engine.processes.get(index).getInstanceKey(), modification));
+  }
+
   private static Input createUpdate(String variables) {
     return new Input(
         "set " + variables,
@@ -212,6 +270,8 @@ class BudgetIndependenceTest {
 
     /** The active elements that have a job, in the order of the last observation. */
     final List<ElementView> jobs = new ArrayList<>();
+
+    final List<InstanceView> processes = new ArrayList<>();
 
     long instanceKey;
     boolean interruptsRequests;
@@ -275,6 +335,7 @@ class BudgetIndependenceTest {
         return observation;
       }
       jobs.clear();
+      processes.clear();
       addProcess(observation, response.getInstance());
       return observation;
     }
@@ -299,6 +360,7 @@ class BudgetIndependenceTest {
     }
 
     private void addProcess(Observation observation, InstanceView view) {
+      processes.add(view);
       observation.elementIds().add(view.getDefinition().getProcessId());
       observation.details().add(TestClient.parseVariables(view.getVariables()).toString());
       view.getIncidentsList()

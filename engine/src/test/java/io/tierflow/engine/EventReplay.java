@@ -70,7 +70,7 @@ final class EventReplay {
     if (event.hasInstance() && event.getInstance().getAction() == Instance.Action.STARTED) {
       tokenSums.clear();
       statesByInstance.computeIfAbsent(event.getInstanceKey(), _ -> new State()).tokens().clear();
-    } else if (event.hasInstance()) {
+    } else if (event.hasInstance() && event.getInstance().getAction() != Instance.Action.MIGRATED) {
       statesByInstance.remove(event.getInstanceKey());
     }
     State state = statesByInstance.getOrDefault(event.getInstanceKey(), new State());
@@ -90,7 +90,8 @@ final class EventReplay {
           setMember(
               state.elementKeys(),
               event.getElement().getKey(),
-              event.getElement().getAction() == Element.Action.ACTIVATED);
+              Set.of(Element.Action.ACTIVATED, Element.Action.MIGRATED)
+                  .contains(event.getElement().getAction()));
       case JOB ->
           setMember(
               state.jobKeys(),

@@ -2,6 +2,7 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -118,6 +119,25 @@ class RandomModelTest {
         });
   }
 
+  /** Each process migrates before each command, to a model in which only the indexes differ. */
+  @Test
+  void migrationsToAnIdenticalModelChangeNoResult() {
+    List<ObservedEngine> engines =
+        List.of(
+            new ObservedEngine(1, WorkBudget.DEFAULT_LIMIT),
+            new ObservedEngine(2, WorkBudget.DEFAULT_LIMIT),
+            new ObservedEngine(3, 1));
+    engines.subList(1, engines.size()).forEach(engine -> engine.migratesInstances = true);
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 10; seed++) {
+      Random random = new Random(seed);
+      ModelRun run =
+          new ModelRun(
+              seed, engines, seed % 2 == 0 ? xml -> addListeners(xml, random) : xml -> xml);
+      assertDoesNotThrow(run::compareEngines, () -> "Commands: " + run.commands + "\n" + run.xml);
+    }
+    engines.forEach(engine -> engine.client.cluster.assertNoRecordRemains());
+  }
+
   /** The engine gets an edited model, and so behaves like one with a defect. */
   @ParameterizedTest
   @CsvSource({
@@ -187,6 +207,9 @@ class RandomModelTest {
 
       List<ExecutableProcess> compiled = TestClient.compileResource(xml);
       for (ObservedEngine engine : engines) {
+        if (engine.migratesInstances) {
+          engine.client.deployResource(RepairClient.shiftIndexes(xml));
+        }
         engine.client.installResource(xml, compiled);
         engine.instanceKey =
             engine.client.createInstance(
@@ -238,6 +261,9 @@ class RandomModelTest {
         }
       }
       if (!reference.hasExceededLimit()) {
+        engines.stream()
+            .filter(engine -> engine.migratesInstances)
+            .forEach(engine -> engine.migrateInstances(engine.instanceKey));
         engines.forEach(command);
       }
       return !reference.hasExceededLimit();
@@ -264,6 +290,7 @@ class RandomModelTest {
 
     long instanceKey;
     int listenerCount;
+    boolean migratesInstances;
 
     ObservedEngine(long seed, int workLimit) {
       client = new TestClient(new MemoryCluster(seed));
@@ -307,9 +334,20 @@ class RandomModelTest {
               .map(job -> job.getLease().getJobKey())
               .sorted()
               .toList();
+      if (migratesInstances && !jobKeys.isEmpty()) {
+        migrateInstances(instanceKey);
+      }
       jobKeys.forEach(key -> client.sendRequest(client.createCompleteRequest(key, "{}")));
       listenerCount += jobKeys.size();
       return !jobKeys.isEmpty();
+    }
+
+    void migrateInstances(long processKey) {
+      InstanceView view = client.queryInstance(processKey).getInstance();
+      client.sendAndExpectOk(new RepairClient(client).createSwapRequest(view));
+      view.getActiveElementsList().stream()
+          .filter(element -> element.getElementType().equals("process"))
+          .forEach(called -> migrateInstances(called.getElementInstanceKey()));
     }
 
     void throwError(Job job, String code, Map<String, Object> variables) {

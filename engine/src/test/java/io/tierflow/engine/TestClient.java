@@ -54,7 +54,7 @@ final class TestClient {
   /** By default, demands acknowledge any number of pushed bytes. */
   long receivedJobBytes = Long.MAX_VALUE;
 
-  private final Map<String, Integer> versions = new HashMap<>();
+  private final Map<String, List<Long>> definitionKeysByProcessId = new HashMap<>();
   private final Map<String, ExecutableProcess> latestProcesses = new HashMap<>();
   private long sequence;
 
@@ -106,14 +106,20 @@ final class TestClient {
             .setIndexTables(ByteString.copyFrom(indexTables));
     for (ExecutableProcess process : processes) {
       latestProcesses.put(process.getId(), process);
+      getDefinitionKeys(process.getId()).add(++sequence);
       resource
           .addProcessesBuilder()
           .setProcessId(process.getId())
-          .setVersion(versions.merge(process.getId(), 1, Integer::sum))
-          .setDefinitionKey(++sequence);
+          .setVersion(getDefinitionKeys(process.getId()).size())
+          .setDefinitionKey(sequence);
     }
     cluster.installDeployment(Deployment.newBuilder().addResources(resource).build());
     return processes;
+  }
+
+  /** Returns the key of each version, the first one first. */
+  List<Long> getDefinitionKeys(String processId) {
+    return definitionKeysByProcessId.computeIfAbsent(processId, _ -> new ArrayList<>());
   }
 
   ExecutableProcess getProcess(String processId) {

@@ -65,4 +65,7 @@ class TinyBudgetTest {
 
   @Nested
   class InclusiveJoin extends InclusiveJoinTest {}
+
+  @Nested
+  class Modification extends ModificationTest {}
 }

@@ -24,6 +24,7 @@ import io.tierflow.gateway.deployment.ResourceReads;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.grpc.QueryService;
+import io.tierflow.gateway.grpc.RepairService;
 import io.tierflow.gateway.grpc.transport.GrpcServer;
 import io.tierflow.gateway.grpc.transport.StubAdapter;
 import io.tierflow.gateway.http.HttpRoute;
@@ -98,6 +99,7 @@ public final class ClientServer {
     services.add(new GatewayService(api, resources).createDefinition());
     services.add(feed.createDefinition());
     services.add(QueryService.createDefinition(api));
+    services.add(RepairService.createDefinition(api));
     grpcServer =
         new GrpcServer(
             services, settings.grpcAuthorizer(), core.getAdmissionGates(), responseBudget);

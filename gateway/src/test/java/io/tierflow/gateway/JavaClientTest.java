@@ -248,9 +248,9 @@ class JavaClientTest {
             client
                 .newCreateInstanceCommand()
                 .processDefinitionKey(7)
-                .startBeforeElement("task")
+                .terminateAfterElement("task")
                 .execute())
-        .hasMessageContaining("startInstructions is not supported");
+        .hasMessageContaining("runtimeInstructions is not supported");
     assertThatThrownBy(
             () -> client.newBroadcastSignalCommand().signalName("s").tenantId("other").execute())
         .hasMessageContaining("Multi-tenancy");

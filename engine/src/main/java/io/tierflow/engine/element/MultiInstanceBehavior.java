@@ -136,9 +136,11 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     List<JsonVariable> overlay =
         List.of(
             createCount("numberOfInstances", createdCount),
-            createCount("numberOfActiveInstances", createdCount - completedCount),
+            createCount(
+                "numberOfActiveInstances",
+                createdCount - completedCount - loop.getTerminatedCount()),
             createCount("numberOfCompletedInstances", completedCount),
-            createCount("numberOfTerminatedInstances", 0));
+            createCount("numberOfTerminatedInstances", loop.getTerminatedCount()));
     VariableLookup lookup = child.getVariables().withOverlay(overlay);
     return StepFailure.evaluateOrFail(
         () -> condition.evaluateBoolean(lookup, execution.getCalendarMillis()));

@@ -172,7 +172,7 @@ final class EventDescriptions {
         .setIsTruncated(length < compact.length);
   }
 
-  private static List<String> limitTexts(List<String> texts) {
+  static List<String> limitTexts(List<String> texts) {
     List<String> kept = new ArrayList<>();
     int length = 0;
     for (String text : texts) {

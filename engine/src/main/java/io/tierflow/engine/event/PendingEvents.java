@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.EventPages;
@@ -14,6 +15,7 @@ import io.tierflow.protocol.event.Variable;
 import io.tierflow.protocol.schema.EventPage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The events and the net token changes of one run of a transaction, until they become pages. */
 final class PendingEvents {
@@ -22,7 +24,18 @@ final class PendingEvents {
   /** Keeps an event with the longest ids below 1 MiB. */
   private static final int MAX_DELTAS_PER_EVENT = 32;
 
-  private record PendingEvent(Element process, Event.Builder event) {}
+  /** A migration can give {@code process} another definition before the event is written. */
+  private record PendingEvent(Element process, Definition definition, Event.Builder event) {
+    PendingEvent(Element process, Event.Builder event) {
+      this(process, process.getDefinition(), event);
+    }
+
+    boolean hasContextOf(@Nullable PendingEvent other) {
+      return other != null
+          && process.equals(other.process)
+          && definition.getKey() == other.definition.getKey();
+    }
+  }
 
   private static final class TokenDelta {
     final Element process;
@@ -62,13 +75,15 @@ final class PendingEvents {
     state.getBudget().chargeUnrepeatableBytes(event.build().getSerializedSize());
   }
 
-  /** Searches from the end, because most elements end in the step after their activation. */
   void addTokens(Element element, int count) {
-    Element process = element.getProcess();
-    FlowNode node = element.getNode();
+    addTokens(element.getProcess(), element.getNode(), count);
+  }
+
+  /** Searches from the end, because most elements end in the step after their activation. */
+  void addTokens(Element process, FlowNode node, int count) {
     for (int index = deltas.size() - 1; index >= 0; index--) {
       TokenDelta delta = deltas.get(index);
-      if (delta.node.getIndex() == node.getIndex() && delta.process.equals(process)) {
+      if (delta.node.equals(node) && delta.process.equals(process)) {
         delta.count += count;
         if (delta.count == 0) {
           deltas.remove(index);
@@ -96,16 +111,16 @@ final class PendingEvents {
     addTokenEvents();
     EventPage.Builder page = EventPage.newBuilder();
     int pageBytes = 0;
-    Element previousProcess = null;
+    PendingEvent previous = null;
     for (PendingEvent pending : events) {
       if (pageBytes >= MAX_PAGE_BYTES) {
         writePage(page.build());
         page = EventPage.newBuilder();
         pageBytes = 0;
-        previousProcess = null;
+        previous = null;
       }
-      Event event = completeEvent(pending, !pending.process().equals(previousProcess));
-      previousProcess = pending.process();
+      Event event = completeEvent(pending, !pending.hasContextOf(previous));
+      previous = pending;
       pageBytes += event.getSerializedSize();
       page.addEvents(event);
     }
@@ -144,8 +159,8 @@ final class PendingEvents {
           .setTimeMillis(state.getTransaction().getCalendarMillis())
           .setInstanceKey(process.getKey())
           .setRootInstanceKey(process.getInstance().getKey())
-          .setDefinitionKey(process.getDefinition().getKey())
-          .setProcessId(EventDescriptions.limitText(process.getDefinition().getProcessId()));
+          .setDefinitionKey(pending.definition().getKey())
+          .setProcessId(EventDescriptions.limitText(pending.definition().getProcessId()));
     }
     return event.build();
   }

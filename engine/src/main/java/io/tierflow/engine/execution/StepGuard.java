@@ -73,6 +73,21 @@ public final class StepGuard {
     throw new StepFailure(ErrorType.UNKNOWN, description + ": " + known.cause());
   }
 
+  /**
+   * Starts a step in which a request changes an instance. Returns what that step threw in an
+   * earlier run, or null. A request therefore undoes a partial change by throwing.
+   */
+  public @Nullable Throwable beginRequestStep(WorkflowState state) {
+    state.getBudget().beginStep();
+    isInStep = true;
+    elementKey = 0;
+    if (++stepCount >= maxStepCount) {
+      state.getBudget().close();
+    }
+    KnownFailure known = knownFailures.get(stepCount);
+    return known == null ? null : known.cause();
+  }
+
   public void endStep() {
     isInStep = false;
   }

@@ -76,7 +76,7 @@ final class HolderSearch {
   private static void storeIfHolder(Execution execution, Mailbox mailbox, long instanceKey) {
     Element root = execution.getState().findLiveElement(instanceKey);
     if (root != null && root.getInstance().getAttributes().getHoldsStartLock()) {
-      StartLock lock = mailbox.findStartLock(root.getDefinition().getProcessId());
+      StartLock lock = mailbox.findStartLock(root.getMessageProcessId());
       if (lock != null && lacksHolder(lock)) {
         lock.finishTransition(instanceKey);
       }

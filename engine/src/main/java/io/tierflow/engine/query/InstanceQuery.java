@@ -156,7 +156,7 @@ public final class InstanceQuery {
   /** Such an instance is a hit to confirm only if it becomes the holder after the search. */
   private boolean isNamedByStartLock(Element root) {
     Mailbox mailbox = execution.getState().getMailbox(root.getInstance().getPlacementKey());
-    StartLock lock = mailbox.findStartLock(root.getDefinition().getProcessId());
+    StartLock lock = mailbox.findStartLock(root.getMessageProcessId());
     return lock != null
         && (lock.getHolderKey() == root.getKey()
             || (lock.isInTransition() && root.getInstance().getAttributes().getHoldsStartLock()));

@@ -25,6 +25,10 @@ public final class Rejection extends Exception {
         "Expected to %s %s with key '%d', but %s".formatted(intent, entity, key, cause));
   }
 
+  public Response.Status getStatus() {
+    return status;
+  }
+
   public Response toResponse() {
     return Response.newBuilder()
         .setStatus(status)

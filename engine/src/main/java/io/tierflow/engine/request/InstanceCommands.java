@@ -15,6 +15,8 @@ import io.tierflow.engine.execution.flow.Lifecycle;
 import io.tierflow.engine.execution.message.MainKeys;
 import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.repair.AtomicChange;
+import io.tierflow.engine.repair.ModificationRun;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
@@ -39,35 +41,19 @@ final class InstanceCommands {
 
   Response createInstance(CreateInstance command, boolean hasIdempotencyKey) throws Rejection {
     Definition definition = getDefinition(command);
-    if (definition.process().getNoneStartEvent() == null) {
+    if (definition.process().getNoneStartEvent() == null
+        && command.getStartElementIdsCount() == 0) {
       throw Rejection.createInvalidState(
           "create an instance of",
           "process definition",
           definition.getKey(),
           "it has no none start event");
     }
-    MainKeys mainKeys = new MainKeys(execution);
-    boolean isPlacedByOtherVersion =
-        command.hasPlacementDefinitionKey()
-            && command.getPlacementDefinitionKey() != definition.getKey();
-    String placementKey =
-        isPlacedByOtherVersion
-            ? mainKeys.evaluateKey(definition, command.getVariables())
-            : command.getPlacementKey();
-    boolean isPlaced = execution.getState().ownsCorrelationKey(placementKey);
     Instance instance =
-        execution
-            .getLifecycle()
-            .startInstance(definition, 0, isPlaced ? placementKey : "", ByteString.EMPTY);
-    instance
-        .editAttributes()
-        .setStoreResult(command.getStoreResult())
-        .addAllResultVariables(command.getFetchVariablesList())
-        .setBusinessId(command.getBusinessId())
-        .addAllTags(command.getTagsList());
-    mainKeys.registerInstance(instance, placementKey);
+        command.getStartElementIdsCount() == 0
+            ? startInstance(command, definition)
+            : startAtElements(command, definition);
     Element root = instance.getRoot();
-    root.getVariables().setLocal(Records.splitVariables(command.getVariables()));
     execution.runUntilIdle();
     if (command.getStoreResult() && !root.isLive()) {
       return requireNonNull(execution.getLifecycle().findResult(root.getKey()));
@@ -198,6 +184,43 @@ final class InstanceCommands {
     execution.getEventRecorder().recordOperation(element, Operation.Type.INCIDENT_RESOLUTION);
     execution.getIncidents().resolveIncident(element);
     return Response.getDefaultInstance();
+  }
+
+  private Instance startInstance(CreateInstance command, Definition definition) {
+    MainKeys mainKeys = new MainKeys(execution);
+    boolean isPlacedByOtherVersion =
+        command.hasPlacementDefinitionKey()
+            && command.getPlacementDefinitionKey() != definition.getKey();
+    String placementKey =
+        isPlacedByOtherVersion
+            ? mainKeys.evaluateKey(definition, command.getVariables())
+            : command.getPlacementKey();
+    boolean isPlaced = execution.getState().ownsCorrelationKey(placementKey);
+    Instance instance =
+        execution
+            .getLifecycle()
+            .startInstance(definition, 0, isPlaced ? placementKey : "", ByteString.EMPTY);
+    instance
+        .editAttributes()
+        .setStoreResult(command.getStoreResult())
+        .addAllResultVariables(command.getFetchVariablesList())
+        .setBusinessId(command.getBusinessId())
+        .addAllTags(command.getTagsList());
+    mainKeys.registerInstance(instance, placementKey);
+    instance.getRoot().getVariables().setLocal(Records.splitVariables(command.getVariables()));
+    return instance;
+  }
+
+  private Instance startAtElements(CreateInstance command, Definition definition) throws Rejection {
+    return AtomicChange.runChange(
+        execution,
+        "Expected to create an instance of process '" + definition.getProcessId() + "'",
+        () -> {
+          Instance instance = startInstance(command, definition);
+          new ModificationRun(execution, instance.getRoot())
+              .startAtElements(command.getStartElementIdsList());
+          return instance;
+        });
   }
 
   private Definition getDefinition(CreateInstance command) throws Rejection {

@@ -15,12 +15,17 @@ public final class Requests {
 
   /** Returns what a budget charges for {@code request}, besides a fixed overhead per call. */
   public static int estimateHeapBytes(Request request) {
-    return request.getSerializedSize() + estimateListOverheadBytes(request.getCreateInstance());
+    return request.getSerializedSize()
+        + estimateListOverheadBytes(request.getCreateInstance())
+        + LIST_ITEM_OVERHEAD_BYTES * request.getMigrateInstance().getPlan().getMappingsCount();
   }
 
   /** Returns the memory that the items of lists need beyond their serialized size. */
   public static int estimateListOverheadBytes(CreateInstance creation) {
-    return LIST_ITEM_OVERHEAD_BYTES * (creation.getFetchVariablesCount() + creation.getTagsCount());
+    return LIST_ITEM_OVERHEAD_BYTES
+        * (creation.getFetchVariablesCount()
+            + creation.getTagsCount()
+            + creation.getStartElementIdsCount());
   }
 
   /** Sets the slot that the command belongs to. {@link InstancePlacement} addresses creations. */
@@ -75,6 +80,8 @@ public final class Requests {
       case RETURN_JOB -> request.getReturnJob().getJobKey();
       case AWAIT_RESULT -> request.getAwaitResult().getInstanceKey();
       case CANCEL_INSTANCE -> request.getCancelInstance().getInstanceKey();
+      case MODIFY_INSTANCE -> request.getModifyInstance().getInstanceKey();
+      case MIGRATE_INSTANCE -> request.getMigrateInstance().getInstanceKey();
       case GET_INSTANCE -> request.getGetInstance().getInstanceKey();
       case SET_VARIABLES -> request.getSetVariables().getElementInstanceKey();
       case RESOLVE_INCIDENT -> request.getResolveIncident().getIncidentKey();

@@ -70,6 +70,12 @@ public final class FormQueries {
         onFailure,
         reads.loader,
         read -> {
+          // A task keeps its form when it migrates to a model that links another one.
+          DeployedDefinition form = reads.catalog.findByKey(task.getFormKey());
+          if (form != null) {
+            sendForm(read, form, callback);
+            return;
+          }
           DeployedDefinition definition =
               requireNonNull(reads.catalog.findByKey(task.getDefinition().getDefinitionKey()));
           FormLink link =
@@ -102,10 +108,16 @@ public final class FormQueries {
           "No form '%s' was found%s. For a user task, only a form that was deployed before its creation counts"
               .formatted(link.formId(), Bindings.describeCondition(selector)));
     }
+    sendForm(read, definition, callback);
+  }
+
+  private void sendForm(Read read, DeployedDefinition definition, Consumer<Optional<Form>> callback)
+      throws ReadFailure, InvalidModelException {
     if (!definition.existsAt(read.sequence)) {
       throw new ReadFailure(
           Outcome.NOT_FOUND,
-          "Version %d of form '%s' is deleted".formatted(definition.getVersion(), link.formId()));
+          "Version %d of form '%s' is deleted"
+              .formatted(definition.getVersion(), definition.getId()));
     }
     Resource resource = reads.readResource(definition);
     FormSchema schema =

@@ -35,6 +35,7 @@ import io.tierflow.gateway.deployment.DeploymentResponses;
 import io.tierflow.gateway.deployment.ResourceApi;
 import io.tierflow.gateway.grpc.transport.GrpcCall;
 import io.tierflow.gateway.validation.Commands;
+import io.tierflow.gateway.validation.RepairRequests;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -84,6 +85,14 @@ public final class GatewayService {
         GatewayGrpc.getResolveIncidentMethod(),
         Commands::resolveIncident,
         response -> ResolveIncidentResponse.getDefaultInstance());
+    addCommand(
+        GatewayGrpc.getModifyProcessInstanceMethod(),
+        RepairRequests::modifyInstance,
+        response -> GatewayOuterClass.ModifyProcessInstanceResponse.getDefaultInstance());
+    addCommand(
+        GatewayGrpc.getMigrateProcessInstanceMethod(),
+        RepairRequests::migrateInstance,
+        response -> GatewayOuterClass.MigrateProcessInstanceResponse.getDefaultInstance());
     addJobMethods();
     addDeployProcess();
     addMethod(GatewayGrpc.getDeleteResourceMethod(), this::deleteResource);

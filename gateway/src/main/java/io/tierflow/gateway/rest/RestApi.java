@@ -66,6 +66,8 @@ public final class RestApi {
         createRoute("PATCH", "/jobs/{}", RestParsers::parseJobUpdate),
         createRoute("PUT", "/element-instances/{}/variables", RestParsers::parseVariableUpdate),
         createRoute("POST", "/process-instances/{}/cancellation", RestParsers::parseCancellation),
+        createRoute("POST", "/process-instances/{}/modification", RepairParsers::parseModification),
+        createRoute("POST", "/process-instances/{}/migration", RepairParsers::parseMigration),
         createRoute("POST", "/incidents/{}/resolution", RestParsers::parseResolution),
         createRoute("POST", "/user-tasks/{}/completion", RestParsers::parseUserTaskCompletion));
   }

@@ -9,12 +9,14 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResult;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResultCorrections;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ProcessInstanceCreationStartInstruction;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.Commands;
+import io.tierflow.gateway.validation.RepairRequests;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Request;
 
@@ -64,6 +66,13 @@ final class RestParsers {
             .setTenantId(body.takeString(TENANT_ID))
             .setBusinessId(body.takeString("businessId"))
             .addAllTags(body.takeStrings("tags"))
+            .addAllStartInstructions(
+                body.takeItems("startInstructions", RepairRequests.MAX_INSTRUCTION_COUNT).stream()
+                    .map(item ->
+                        ProcessInstanceCreationStartInstruction.newBuilder()
+                            .setElementId(item.takeString("elementId"))
+                            .build())
+                    .toList())
             .build(),
         body.takeStrings("fetchVariables"));
   }

@@ -7,6 +7,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResult;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ProcessInstanceCreationStartInstruction;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
@@ -45,7 +46,7 @@ public final class Commands {
   /** Workers send whole stack traces, so a longer message is truncated instead of refused. */
   private static final int MAX_ERROR_MESSAGE_CHARS = 10_000;
 
-  private static final String OPERATION_REFERENCE = "operationReference";
+  static final String OPERATION_REFERENCE = "operationReference";
 
   private static final int MAX_DENIAL_REASON_LENGTH = 1_000;
 
@@ -74,7 +75,7 @@ public final class Commands {
   public static CreateInstance createInstance(
       CreateProcessInstanceRequest request, List<String> fetchVariables) {
     Checks.checkTenant(request.getTenantId());
-    Checks.requireAbsent("startInstructions", request.getStartInstructionsCount() > 0);
+
     Checks.requireAbsent("runtimeInstructions", request.getRuntimeInstructionsCount() > 0);
     Checks.requireAbsent(OPERATION_REFERENCE, request.getOperationReference() != 0);
     Checks.requireCondition(
@@ -93,6 +94,13 @@ public final class Commands {
             .addAllFetchVariables(Checks.checkFetchVariables(fetchVariables))
             .setBusinessId(request.getBusinessId())
             .addAllTags(tags);
+    if (request.getStartInstructionsCount() > 0) {
+      creation.addAllStartElementIds(
+          RepairRequests.checkStartElementIds(
+              request.getStartInstructionsList().stream()
+                  .map(ProcessInstanceCreationStartInstruction::getElementId)
+                  .toList()));
+    }
     if (request.getProcessDefinitionKey() > 0) {
       return creation.setDefinitionKey(request.getProcessDefinitionKey()).build();
     }

@@ -113,7 +113,8 @@ class LimitsTest extends ClusterTest {
         "1024",
         prepareActivation("work", 1).fetchVariables(Collections.nCopies(1025, "a"))::execute);
     assertRefused("256", prepareCreation("{}").businessId("b".repeat(257))::execute);
-    assertRefused("startInstructions", prepareCreation("{}").startBeforeElement("work")::execute);
+    assertRefused(
+        "runtimeInstructions", prepareCreation("{}").terminateAfterElement("work")::execute);
     assertRefused("tenantId", prepareCreation("{}").tenantId("other")::execute);
     assertNoJob("work");
 

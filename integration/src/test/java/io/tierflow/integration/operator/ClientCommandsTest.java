@@ -209,18 +209,18 @@ class ClientCommandsTest extends ClusterTest {
             .toArray(String[]::new));
   }
 
-  private static String runText(String... arguments) {
+  static String runText(String... arguments) {
     var result = runCommand(arguments);
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
     return result.output();
   }
 
-  private static JsonNode runJson(String... arguments) {
+  static JsonNode runJson(String... arguments) {
     return parseJson(
         runText(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new)));
   }
 
-  private static String runFailing(String... arguments) {
+  static String runFailing(String... arguments) {
     var result = runCommand(arguments);
     assertThat(result.exitCode()).as(result.output()).isEqualTo(1);
     assertThat(result.output()).isEmpty();

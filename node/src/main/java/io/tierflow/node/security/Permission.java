@@ -51,7 +51,7 @@ enum Permission {
   private static Permission findForService(String serviceName) {
     return switch (serviceName) {
       case GrpcAuthorizer.HEALTH_SERVICE_NAME -> OPEN;
-      case "gateway_protocol.Gateway" -> CHANGE_INSTANCES;
+      case "gateway_protocol.Gateway", "tierflow.v1.Repair" -> CHANGE_INSTANCES;
       case "tierflow.v1.Feed" -> RUN_INSTANCES;
       case "tierflow.v1.Query" -> READ_INSTANCES;
       // An export acknowledges several times a second, which would flood the audit log.

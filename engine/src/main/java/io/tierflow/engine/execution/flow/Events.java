@@ -125,7 +125,7 @@ public final class Events {
   }
 
   /** Ends the waits of {@code owner} for the events that {@code filter} selects. */
-  void unsubscribeEvents(Element owner, Predicate<FlowNode> filter) {
+  public void unsubscribeEvents(Element owner, Predicate<FlowNode> filter) {
     if (owner.getDetails().getTimersCount() > 0) {
       ElementDetails.Builder record = owner.editDetails();
       List<TimerRecord> timers = List.copyOf(record.getTimersList());
@@ -259,6 +259,16 @@ public final class Events {
     execution.getStepGuard().endStep();
   }
 
+  /**
+   * Returns whether an element that keeps the failed event {@code kept} does not wait for {@code
+   * other}.
+   */
+  public static boolean isEndedBy(FlowNode other, FlowNode kept) {
+    return isInterrupting(kept)
+        ? other instanceof StartEvent || !(kept instanceof StartEvent)
+        : other.equals(kept);
+  }
+
   private static boolean isInterrupting(FlowNode event) {
     return !(event instanceof CatchEvent catchEvent) || catchEvent.isInterrupting();
   }
@@ -277,12 +287,7 @@ public final class Events {
    */
   private void keepEvent(Element owner, FailedEvent kept) {
     FlowNode event = owner.getDefinition().getNode(kept.getEventIndex());
-    unsubscribeEvents(
-        owner,
-        other ->
-            isInterrupting(event)
-                ? other instanceof StartEvent || !(event instanceof StartEvent)
-                : other.equals(event));
+    unsubscribeEvents(owner, other -> isEndedBy(other, event));
     owner.editDetails().addFailedEvents(kept);
   }
 

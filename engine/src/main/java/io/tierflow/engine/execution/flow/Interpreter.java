@@ -203,6 +203,11 @@ public final class Interpreter {
     return stepQueue;
   }
 
+  /** The caller bounds the number of ended elements in {@code scope}. */
+  public void finishRemoval(Element scope) {
+    removals.finishRemoval(scope);
+  }
+
   public void resumeRemoval(Element element) {
     removals.scheduleRemoval(element);
   }

@@ -65,7 +65,7 @@ public final class Lifecycle {
   void endInstance(Element root, boolean isCompleted) {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
-      execution.releaseStartLock(instance, root.getDefinition().getProcessId());
+      execution.releaseStartLock(instance, root.getMessageProcessId());
     }
     execution.getServices().requestRecords().moveCompletions(execution, instance);
     boolean storesResult = instance.getAttributes().getStoreResult();

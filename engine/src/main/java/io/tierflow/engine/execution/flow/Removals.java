@@ -36,6 +36,14 @@ final class Removals {
     }
   }
 
+  /** Removes the ended children of {@code scope} now, whatever that costs. */
+  void finishRemoval(Element scope) {
+    positions.add(scope);
+    while (!positions.isEmpty()) {
+      advancePosition(positions.removeFirst());
+    }
+  }
+
   /** Leaves the unfinished removals to background tasks. */
   void savePositions() {
     for (Element element = positions.poll(); element != null; element = positions.poll()) {

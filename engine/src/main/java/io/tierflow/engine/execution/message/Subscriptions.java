@@ -364,7 +364,7 @@ public final class Subscriptions implements EventSubscriptions {
         .setKey(subscription.getKey())
         .setName(subscription.getName())
         .setCorrelationKey(subscription.getCorrelationKey())
-        .setProcessId(hasOneGroup ? "" : process.getDefinition().getProcessId())
+        .setProcessId(hasOneGroup ? "" : process.getMessageProcessId())
         .setInstance(process.getInstance().getRef())
         .build();
   }

@@ -233,7 +233,7 @@ public final class StartLockTransitions {
 
   private StartLock getLock(Instance holder) {
     Mailbox mailbox = execution.getState().getMailbox(holder.getPlacementKey());
-    return requireNonNull(mailbox.findStartLock(holder.getRoot().getDefinition().getProcessId()));
+    return requireNonNull(mailbox.findStartLock(holder.getRoot().getMessageProcessId()));
   }
 
   private @Nullable Instance findSettledStart() {

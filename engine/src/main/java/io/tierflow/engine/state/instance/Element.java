@@ -155,6 +155,30 @@ public final class Element {
     return node;
   }
 
+  /**
+   * Returns the process id under which this process takes messages and holds its start lock. A
+   * migration keeps it, because channels record per process id which messages were consumed.
+   */
+  public String getMessageProcessId() {
+    String processId =
+        getDetails(ElementDetails.MESSAGE_PROCESS_ID_FIELD_NUMBER).getMessageProcessId();
+    return processId.isEmpty() ? getDefinition().getProcessId() : processId;
+  }
+
+  /**
+   * Makes this an instance of {@code targetNode}, without changing the indexes in its details. Each
+   * element of the process must have returned its node before the first one migrates.
+   */
+  public void migrateTo(Definition target, FlowNode targetNode) {
+    getVariables().migrateTo(target.process());
+    definition = target;
+    node = targetNode;
+    stored.index = targetNode.getIndex();
+    if (isProcess()) {
+      stored.definitionKey = target.getKey();
+    }
+  }
+
   public VariableScope getVariables() {
     if (variables == null) {
       variables = new VariableScope(this, stored);

@@ -7,6 +7,7 @@ import io.tierflow.bpmn.expression.DetachedEvaluation;
 import io.tierflow.bpmn.expression.InstanceContext;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
@@ -197,6 +198,26 @@ public final class VariableScope implements VariableLookup {
     } else {
       mergeVariables(variables);
     }
+  }
+
+  /**
+   * Re-encodes the names for {@code target}, and copies the cold variables that it reads. Their
+   * cold values stay, hidden like those of volatile variables.
+   */
+  void migrateTo(ExecutableProcess target) {
+    for (String name :
+        stored.hasColdVariables ? target.getIndexTable().variableNames() : List.<String>of()) {
+      byte[] value =
+          !isReferenced(name) && values.findValue(name) == null
+              ? getColdValues().findValue(name)
+              : null;
+      if (value != null) {
+        values.putValue(name, value);
+      }
+    }
+    coldValues = null;
+    values.migrateTo(target);
+    isChanged |= values.getEndIndex() > 0;
   }
 
   long getElementKey() {

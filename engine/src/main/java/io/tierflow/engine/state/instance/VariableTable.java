@@ -27,7 +27,7 @@ final class VariableTable {
   /** The bytes of a small code and a small length. */
   private static final int FIELD_BYTES = 4;
 
-  private final ExecutableProcess process;
+  private ExecutableProcess process;
   private String[] names = NO_NAMES;
 
   /** Null where a variable was removed. */
@@ -56,6 +56,11 @@ final class VariableTable {
       names[index] = code == 0 ? reader.readString() : process.getReferencedVariableName(code - 1);
       values[index] = reader.readByteArray();
     }
+  }
+
+  void migrateTo(ExecutableProcess target) {
+    process = target;
+    Arrays.fill(codes, UNKNOWN_CODE);
   }
 
   int getVariableCount() {

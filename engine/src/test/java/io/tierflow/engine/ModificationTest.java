@@ -1,0 +1,315 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createEventSubProcess;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createSubProcess;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.RepairClient.createActivation;
+import static io.tierflow.engine.RepairClient.createMove;
+import static io.tierflow.engine.RepairClient.selectId;
+import static io.tierflow.engine.RepairClient.selectKey;
+import static io.tierflow.protocol.schema.Response.Status.FAILED_PRECONDITION;
+import static io.tierflow.protocol.schema.Response.Status.INVALID_ARGUMENT;
+import static io.tierflow.protocol.schema.Response.Status.NOT_FOUND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.ElementView;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Modification;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModificationTest extends EngineFixture {
+  private static final String SEQUENCE =
+      connectItems(START, createTask("a"), createTask("b"), createTask("c"), END);
+  private static final String NESTED =
+      connectItems(
+              START,
+              createTask("a"),
+              createSubProcess("sub", createTask("x"), createTask("y")),
+              createTask("b"),
+              END)
+          + createBoundary("stopped", "sub", true, createMessage("stop"))
+          + connectItems("stopped", createTask("cleanup"));
+  private static final String FORK =
+      connectItems(
+              START,
+              createNode("parallelGateway", "fork"),
+              createTask("a"),
+              createNode("parallelGateway", "join"),
+              createTask("c"))
+          + connectItems("fork", createTask("b"), "join");
+
+  private final RepairClient repair = new RepairClient(client);
+
+  @Test
+  void moveCancelsTheLeasedJobAndAppliesOnceIfRepeated() {
+    EventReplay replay = new EventReplay(cluster);
+    long key = deployAndStart("{}", SEQUENCE);
+    LeasedJob job = client.activateJob("a");
+    Request.Builder request =
+        repair.createModifyRequest(
+            key,
+            Modification.newBuilder()
+                .addTerminations(selectKey(job.getElementInstanceKey()))
+                .addActivations(createActivation("c")));
+
+    client.sendAndExpectOk(request);
+    client.sendAndExpectOk(request.setIsRetry(true));
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("c");
+    assertThat(
+            client
+                .sendRequest(client.createCompleteRequest(job.getElementInstanceKey(), "{}"))
+                .getStatus())
+        .isEqualTo(NOT_FOUND);
+    assertThat(replay.readStates().get(key).tokens()).isEqualTo(Map.of("c", 1));
+    assertThat(replay.readEvents().stream().filter(Event::hasOperation).map(Event::getOperation))
+        .singleElement()
+        .satisfies(operation -> {
+          assertThat(operation.getActivatedElementIdsList()).containsExactly("c");
+          assertThat(operation.getTerminatedElementIdsList()).containsExactly("a");
+        });
+    client.completeJob("c", "{}");
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void createdScopeGetsVariablesBeforeItsWaitsAndRunsNoStartEvent() {
+    long key = deployAndStart("{}", NESTED);
+    Modification.Builder move = createMove("a", "y");
+    repair.assertRejected(
+        key, repair.createModifyRequest(key, move), FAILED_PRECONDITION, "a new wait cannot begin");
+    Activation.Builder target = move.getMovesBuilder(0).getTargetBuilder();
+    target
+        .addVariablesBuilder()
+        .setScopeId("sub")
+        .setVariables(TestClient.toJson("{'key':'remote'}"));
+    target.addVariablesBuilder().setVariables(TestClient.toJson("{'global':1}"));
+
+    repair.modifyInstance(key, move);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("sub", "y");
+    assertThat(client.getVariables(key)).isEqualTo(Map.of("global", "1"));
+    client.publishMessage("stop", "remote", 0, "{}");
+    assertThat(client.getActiveElementIds(key)).containsExactly("cleanup");
+  }
+
+  @Test
+  void scopeIsReusedUnlessAnAncestorIsGiven() {
+    long key = deployAndStart("{'key':'k'}", NESTED);
+    client.completeJob("a", "{}");
+
+    repair.modifyInstance(key, Modification.newBuilder().addActivations(createActivation("y")));
+    assertThat(client.getActiveElementIds(key)).containsExactlyInAnyOrder("sub", "x", "y");
+    repair.modifyInstance(
+        key, Modification.newBuilder().addActivations(createActivation("y").setAncestorKey(key)));
+
+    assertThat(client.getActiveElementIds(key))
+        .containsExactlyInAnyOrder("sub", "x", "y", "sub", "y");
+    assertRejected(
+        key,
+        Modification.newBuilder().addActivations(createActivation("x")),
+        INVALID_ARGUMENT,
+        "has 2 active instances");
+  }
+
+  @Test
+  void activationInsideATerminatedScopeIsRejected() {
+    long key = deployAndStart("{'key':'k'}", NESTED);
+    client.completeJob("a", "{}");
+
+    assertRejected(
+        key,
+        Modification.newBuilder()
+            .addTerminations(selectKey(repair.getElementKey(key, "sub")))
+            .addActivations(createActivation("y")),
+        INVALID_ARGUMENT,
+        "inside subProcess 'sub'");
+
+    repair.modifyInstance(key, createMove("sub", "y"));
+    assertThat(client.getActiveElementIds(key)).containsExactly("sub", "y");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "start, cannot be activated",
+    "stopped, cannot be activated",
+    "a-sub, is a sequence flow",
+    "other, has no element 'other'"
+  })
+  void invalidTargetIsRejectedAfterAValidOne(String targetId, String cause) {
+    long key = deployAndStart("{}", NESTED);
+
+    assertRejected(
+        key,
+        Modification.newBuilder()
+            .addActivations(createActivation("b"))
+            .addActivations(createActivation(targetId)),
+        INVALID_ARGUMENT,
+        cause);
+  }
+
+  @Test
+  void selectorsMustNameSomethingOfTheInstance() {
+    long key = deployAndStart("{}", SEQUENCE);
+    long otherKey = client.createInstance(PROCESS, "k", "{}");
+
+    assertRejected(
+        key,
+        Modification.newBuilder().addTerminations(selectKey(repair.getElementKey(otherKey, "a"))),
+        INVALID_ARGUMENT,
+        "no active element instance");
+    assertRejected(
+        key, createMove("b", "c"), FAILED_PRECONDITION, "none of the selected elements is active");
+    Activation.Builder activation = createActivation("b");
+    activation.addVariablesBuilder().setScopeId("c");
+    assertRejected(
+        key,
+        Modification.newBuilder().addActivations(activation),
+        INVALID_ARGUMENT,
+        "variable scope 'c'");
+  }
+
+  @Test
+  void terminationOfTheLastElementTerminatesItsScopes() {
+    long key = deployAndStart("{'key':'k'}", NESTED);
+    client.completeJob("a", "{}");
+
+    repair.modifyInstance(key, Modification.newBuilder().addTerminations(selectId("x")));
+
+    assertThat(client.sendRequest(client.createAwaitRequest(key)).getErrorMessage())
+        .contains("cancelled");
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void calledInstanceCanBeModifiedButNotEmptied() {
+    repair.deployProcess("child", SEQUENCE);
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createNode(
+                    "callActivity",
+                    "call",
+                    createExtensions("<zeebe:calledElement processId='child'/>"))));
+    long childKey = repair.getElementKey(key, "child");
+
+    assertRejected(
+        childKey,
+        Modification.newBuilder().addTerminations(selectId("a")),
+        FAILED_PRECONDITION,
+        "Terminate callActivity 'call'");
+    repair.modifyInstance(childKey, createMove("a", "end"));
+
+    assertThat(client.awaitResult(key)).isEmpty();
+  }
+
+  @Test
+  void skipPassesItsTokenToAJoinAndCompletesAnEmptyScope() {
+    long key = deployAndStart("{}", FORK);
+
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("a")));
+    assertThat(client.getActiveElementIds(key)).containsExactly("b");
+    client.completeJob("b", "{'done':true}");
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("c")));
+
+    assertThat(client.awaitResult(key)).containsKey("done");
+  }
+
+  @Test
+  void terminationOfAGatewayRemovesItsWaitingTokens() {
+    long key = deployAndStart("{}", FORK);
+    client.completeJob("a", "{}");
+
+    repair.modifyInstance(key, createMove("b", "c").addTerminations(selectId("join")));
+    client.completeJob("c", "{}");
+
+    assertThat(client.isRunning(key)).isFalse();
+  }
+
+  @Test
+  void tokensMoveWithinTheirInstancesOfALoop() {
+    String loop =
+        createNode(
+            "subProcess",
+            "each",
+            createLoop(false, "outputCollection='results' outputElement='=item'", ""),
+            connectItems(createNode("startEvent", "inner"), createTask("x"), createTask("y")));
+    long key = deployAndStart("{'items':" + formatRange(20) + "}", connectItems(START, loop));
+
+    assertRejected(
+        key,
+        Modification.newBuilder().addActivations(createActivation("y")),
+        FAILED_PRECONDITION,
+        "inside the multi-instance");
+    repair.modifyInstance(key, createMove("x", "y"));
+    // The last of these is outside the instance's record, and has no key record.
+    ElementView last =
+        client.queryInstance(key).getInstance().getActiveElementsList().stream()
+            .filter(element -> element.getElementId().equals("each"))
+            .toList()
+            .getLast();
+    repair.modifyInstance(
+        key, Modification.newBuilder().addTerminations(selectKey(last.getElementInstanceKey())));
+    client.activateJobs("y").forEach(job -> client.completeJob(job, "{}"));
+
+    assertThat(client.awaitResult(key).get("results"))
+        .isEqualTo(formatRange(20).replace("19", "null"));
+  }
+
+  @Test
+  void eventSubProcessStartsWithoutInterrupting() {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            SEQUENCE,
+            createEventSubProcess("handler", true, createMessage("stop"), createTask("handle")));
+
+    repair.modifyInstance(
+        key, Modification.newBuilder().addActivations(createActivation("handler")));
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("a", "handler", "handle");
+  }
+
+  @Test
+  void startInstructionsReplaceTheStartEvent() {
+    repair.deployProcess(
+        PROCESS,
+        NESTED,
+        createEventSubProcess("handler", false, createMessage("scan"), createTask("handle")));
+    Request.Builder invalid = client.createInstanceRequest(PROCESS, "k", "{}");
+    invalid.getCreateInstanceBuilder().addStartElementIds("b");
+    assertThat(client.sendRequest(invalid).getStatus()).isEqualTo(FAILED_PRECONDITION);
+    assertThat(cluster.countRecords()).isEmpty();
+    Request.Builder request = client.createInstanceRequest(PROCESS, "k", "{'key':'remote'}");
+    request.getCreateInstanceBuilder().addAllStartElementIds(List.of("x", "y", "b"));
+
+    long key = client.sendAndExpectOk(request).getKey();
+    client.publishMessage("scan", "remote", 0, "{}");
+
+    assertThat(client.getActiveElementIds(key))
+        .containsExactlyInAnyOrder("sub", "x", "y", "b", "handler", "handle");
+  }
+
+  private void assertRejected(
+      long key, Modification.Builder modification, Response.Status status, String cause) {
+    repair.assertRejected(key, repair.createModifyRequest(key, modification), status, cause);
+  }
+}
