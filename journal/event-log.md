@@ -68,6 +68,7 @@ one write buffer slow its reads. Sizes come from the leaders' reports, and lack 
   That gap ends at the newest checkpoint.
 - Snapshots at first ran at their own pace, up to 6,400 instances a second per partition, while an index loads 5,000. On reading the numbers again, I saw that 30 million of them exceed the size limit:
   the consumer would expire, ask for new snapshots, and keep the engines busy for ever. They now pause while the consumer of the last gap has half of the limit unread. If that one dies on an idle cluster, others wait until it is deleted.
+  On 48 nodes the pause ended with the expiry of an index that could not keep up, and 200 million snapshots were written for nobody. They now stay paused until some consumer keeps up.
 - Opening a gap retains events but does not move the acknowledged cursor, or a consumer that died before writing the gap would never learn of it.
 - An upgrade, a restore and turning the history on are one case, `restart_checkpoint`. A level of `off` per process was dropped: nothing would tell the index that it lacks those instances.
 

@@ -105,7 +105,9 @@ final class ExportCommand implements Callable<Integer> {
 
   private EventSink.Factory createStreamSinks() throws IOException {
     if (destination.isEmpty()) {
-      return () -> new JsonLinesSink(new FileOutputStream(FileDescriptor.out));
+      return () ->
+          new JsonLinesSink(new FileOutputStream(FileDescriptor.out))
+              .endPartialLine(Path.of("/dev/stdout"));
     }
     Matcher url = KAFKA_URL.matcher(destination);
     if (!url.matches()) {

@@ -179,6 +179,9 @@ class HistoryRulesTest {
     runCheckpoints(60, 1_000);
     assertThat(getHistory().getPausesSnapshots()).isTrue();
     runCheckpoints(60, 1_000);
+    assertThat(getHistory().getPausesSnapshots()).as("without another consumer").isTrue();
+    acknowledgeCheckpoint("other", state.getHeader().getCheckpoint() - 1);
+    runCheckpoints(1, 1_000);
     assertThat(getHistory().getPausesSnapshots()).isFalse();
   }
 

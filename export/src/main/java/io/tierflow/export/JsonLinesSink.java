@@ -8,6 +8,9 @@ import io.tierflow.protocol.event.ReadResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,23 @@ public final class JsonLinesSink implements EventSink {
   /** The caller closes {@code output}, which must report failures, unlike System.out. */
   public JsonLinesSink(OutputStream output) {
     this.output = output;
+  }
+
+  /**
+   * Ends the partial line that an earlier export has left, so that the next event has its own.
+   *
+   * @param path what the output appends to. Only a regular file keeps earlier lines
+   */
+  public JsonLinesSink endPartialLine(Path path) throws IOException {
+    if (Files.isRegularFile(path) && Files.isReadable(path) && Files.size(path) > 0) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+        file.seek(file.length() - 1);
+        if (file.read() != '\n') {
+          output.write('\n');
+        }
+      }
+    }
+    return this;
   }
 
   @Override

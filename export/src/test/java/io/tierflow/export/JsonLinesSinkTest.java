@@ -18,10 +18,34 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesSinkTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{}\n", "{}\n{\"id\": \"2"})
+  void firstEventGetsALineOfItsOwn(String content, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("events.jsonl"), content);
+    ReadResponse response =
+        ReadResponse.newBuilder().addEvents(Event.newBuilder().setId("3")).build();
+
+    try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+      new JsonLinesSink(output).endPartialLine(file).writeResponses(List.of(response));
+    }
+
+    assertThat(Files.readAllLines(file))
+        .hasSize((int) content.lines().count() + 1)
+        .last()
+        .asString()
+        .startsWith("{\"id\":\"3\"");
+  }
+
   @Test
   void writesAndFlushesOneLinePerGapOrEvent() throws IOException {
     Gap.Builder gap =

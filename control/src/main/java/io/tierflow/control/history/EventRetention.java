@@ -114,9 +114,10 @@ public final class EventRetention {
 
   /**
    * The partitions write snapshots faster than a database reads them. Those of a large cluster
-   * would otherwise exceed the size limit, and cause the next gap for ever.
+   * would otherwise exceed the size limit, and cause the next gap for ever. A consumer that has
+   * expired opens a new gap when it returns, so none is written for it.
    */
-  private static boolean mustPauseSnapshots(History.Builder history) {
+  static boolean mustPauseSnapshots(History.Builder history) {
     for (EventConsumerRecord consumer : history.getConsumersList()) {
       long checkpoint = consumer.getRetainedCheckpoint();
       if (consumer.getName().equals(history.getSnapshotConsumer())
@@ -130,7 +131,8 @@ public final class EventRetention {
         return unreadBytes > history.getSettings().getEventMaxBytes() / 2;
       }
     }
-    return false;
+    return history.getConsumersList().stream()
+        .allMatch(consumer -> consumer.getRetainedCheckpoint() < history.getDeletedCheckpoint());
   }
 
   private void updateOpenSegment(

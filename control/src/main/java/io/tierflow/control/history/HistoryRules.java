@@ -162,6 +162,7 @@ public final class HistoryRules {
     history
         .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint))
         .setSnapshotConsumer(request.getConsumer());
+    history.setPausesSnapshots(EventRetention.mustPauseSnapshots(history));
     response.setGap(gap.setCursor(Cursor.newBuilder().setCheckpoint(checkpoint)));
   }
 

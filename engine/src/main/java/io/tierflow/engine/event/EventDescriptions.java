@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.json.JsonScanner;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.json.UnicodeText;
+import io.tierflow.bpmn.model.EventSubProcess;
+import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
@@ -29,13 +31,17 @@ import io.tierflow.protocol.schema.UserTaskView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Describes entities as events. Every text has a limit, so that an event stays below 1 MiB. */
 final class EventDescriptions {
   private static final int MAX_TEXT_LENGTH = 10_000;
   private static final int MAX_COLLECTION_BYTES = 64 << 10;
   private static final int MAX_VALUE_BYTES = 8_192;
+
+  private static final Map<String, String> ZEEBE_TYPE_BY_NAME = new ConcurrentHashMap<>();
 
   private final WorkflowState state;
   private final LegacyUserTasks legacyUserTasks;
@@ -77,7 +83,14 @@ final class EventDescriptions {
         .setScopeKey(element.getParent().getKey())
         .setElementId(limitText(element.getNode().getId()))
         .setName(limitText(element.getNode().getName()))
-        .setType(element.getNode().getTypeName());
+        .setType(getZeebeType(element.getNode()));
+  }
+
+  private static String getZeebeType(FlowNode node) {
+    return node instanceof EventSubProcess
+        ? "EVENT_SUB_PROCESS"
+        : ZEEBE_TYPE_BY_NAME.computeIfAbsent(
+            node.getTypeName(), name -> name.replaceAll("[A-Z]", "_$0").toUpperCase(Locale.ROOT));
   }
 
   static Job.Builder describeJob(
@@ -157,7 +170,7 @@ final class EventDescriptions {
     return task;
   }
 
-  /** Drops the whitespace between tokens, because filters compare the text. */
+  /** Drops the whitespace between tokens, so that the size limit keeps more of the value. */
   static Variable.Builder describeVariable(Element scope, String name, byte[] json) {
     byte[] compact = JsonScanner.decodeCompactly(json, 0, json.length).getBytes(UTF_8);
     int length = Math.min(compact.length, MAX_VALUE_BYTES);

@@ -51,6 +51,7 @@ import static io.tierflow.history.store.Column.VERSION;
 import static io.tierflow.history.store.Column.VERSION_TAG;
 import static io.tierflow.history.store.Column.WORKER;
 
+import io.tierflow.history.store.CanonicalJson;
 import io.tierflow.history.store.Row;
 import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.RowCache.RowId;
@@ -315,7 +316,7 @@ final class Projection {
   private static void applyVariable(Row row, Variable variable) {
     row.setNumber(SCOPE_KEY, variable.getScopeKey())
         .setText(NAME, variable.getName())
-        .setText(JSON_VALUE, variable.getValue())
+        .setText(JSON_VALUE, CanonicalJson.respellText(variable.getValue()))
         .setNumber(IS_TRUNCATED, variable.getIsTruncated() ? 1 : 0);
   }
 

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.tierflow.history.store.CanonicalJson;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
@@ -178,6 +179,9 @@ final class Comparisons {
       return parseNumber(path, operand);
     }
     String text = parseText(path, operand);
+    if (field.column() == Column.JSON_VALUE) {
+      return CanonicalJson.respellText(text);
+    }
     if (!field.allowedValues().isEmpty() && !field.allowedValues().contains(text)) {
       throw createRefusal(path + " must be one of " + new TreeSet<>(field.allowedValues()));
     }

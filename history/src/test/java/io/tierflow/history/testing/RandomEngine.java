@@ -1,5 +1,6 @@
 package io.tierflow.history.testing;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Element;
 import io.tierflow.protocol.event.Event;
@@ -350,7 +351,7 @@ public final class RandomEngine {
         Variable.newBuilder()
             .setScopeKey(scopeKey)
             .setName(pickItem(List.of("weight", "route", "a\0b")))
-            .setValue(value)
+            .setValue(TextNode.valueOf(value).toString())
             .setIsTruncated(isTruncated)
             .build();
     run.variables.put(List.of(scopeKey, variable.getName()), variable);

@@ -12,7 +12,6 @@ import io.camunda.client.api.search.enums.IncidentState;
 import io.camunda.client.api.search.enums.JobState;
 import io.camunda.client.api.search.enums.ProcessInstanceState;
 import io.camunda.client.api.search.enums.UserTaskState;
-import io.camunda.client.api.search.response.ElementInstance;
 import io.camunda.client.api.search.response.ProcessDefinition;
 import io.camunda.client.api.search.response.ProcessInstance;
 import io.camunda.client.api.search.response.Variable;
@@ -137,6 +136,8 @@ class HistorySearchTest extends ClusterTest {
     setLevel("variables");
     deployShipment();
     long key = createInstance("{'id':'s1','note':'<b>fragile</b>'}");
+    sendRest(
+        "PUT", "/element-instances/" + key + "/variables", "{'variables':{'city':'K\\u00f6ln'}}");
     ActivatedJob job = activateJob("customs");
     client.newFailCommand(job).retries(0).errorMessage("no papers").execute();
     long incidentKey = getInstance(key).at("/incidents/0/incidentKey").asLong();
@@ -153,8 +154,22 @@ class HistorySearchTest extends ClusterTest {
                     filter -> filter.processInstanceKey(key).state(ElementInstanceState.COMPLETED))
                 .execute()
                 .items())
-        .map(ElementInstance::getElementId)
-        .containsExactlyInAnyOrder("start", "customs", "delivered", "end");
+        .map(element -> element.getElementId() + " " + element.getType())
+        .containsExactlyInAnyOrder(
+            "start START_EVENT",
+            "customs SERVICE_TASK",
+            "delivered INTERMEDIATE_CATCH_EVENT",
+            "end END_EVENT");
+    for (String spelling : List.of("\"Köln\"", "\"K\\u00F6ln\"")) {
+      assertThat(
+              client
+                  .newVariableSearchRequest()
+                  .filter(filter -> filter.processInstanceKey(key).value(spelling))
+                  .execute()
+                  .items())
+          .map(Variable::getName)
+          .containsExactly("city");
+    }
     assertThat(client.newIncidentGetRequest(incidentKey).execute().getState())
         .isEqualTo(IncidentState.RESOLVED);
     assertThat(
