@@ -86,6 +86,8 @@ The latency during a backup is not measured, and the restore only on [three shar
 
 ## For the log archive and the standby
 
+These were the notes before [the archive](log-archive.md) and [the standby](standby.md) were built. Neither uses `LogUpload`.
+
 - `LogUpload` already ends its objects where the checkpoint rises, and knows the header and the directory there. An archive stores those with each object, and never closes the upload.
 - Across a failover it must continue from the Raft log, or take a new base. The first needs the index in each object, and a bound in the log's retention.
 - A cut can no longer be replaced then, so a partition must store its end before it retires, and deployments must be stored as they commit.

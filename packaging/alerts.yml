@@ -106,6 +106,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The newest restorable point is {{ $value | humanizeDuration }} old. Run 'tierflow backup status'"
+      - alert: TierflowArchiveBehind
+        # The age is taken at the time of the scrape. It also fires from a gap until the next backup.
+        expr: >-
+          min by (job) (timestamp(tierflow_backup_restorable_timestamp_seconds) - tierflow_backup_restorable_timestamp_seconds)
+          > max by (job) (tierflow_archive_interval_seconds > 0) + 14
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log archive's newest restorable point is {{ $value | humanizeDuration }} old. Run 'tierflow status'"
+      - alert: TierflowStandbyBehind
+        expr: >-
+          min by (job) (timestamp(tierflow_standby_state_timestamp_seconds) - (tierflow_standby_state_timestamp_seconds >= 0)) > 75
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind its primary. Run 'tierflow standby status'"
       - alert: TierflowBackupFailed
         expr: max by (job) (tierflow_backup_failed) > 0
         labels: {severity: warning}

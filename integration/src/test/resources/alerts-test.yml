@@ -72,6 +72,8 @@ tests:
       - {series: 'tierflow_purge_watermark_timestamp_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_backup_restorable_timestamp_seconds{job="tierflow"}', values: -7500+0x40}
       - {series: 'tierflow_backup_interval_seconds{job="tierflow"}', values: 3600+0x40}
+      - {series: 'tierflow_archive_interval_seconds{job="tierflow"}', values: 1+0x40}
+      - {series: 'tierflow_standby_state_timestamp_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_backup_failed{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
@@ -79,4 +81,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 19}]
+        exp_samples: [{labels: '{}', value: 21}]

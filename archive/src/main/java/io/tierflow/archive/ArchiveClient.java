@@ -95,9 +95,14 @@ public final class ArchiveClient {
   public String getFailure() {
     long slowNanos = loop.getMonotonicNanos() - SECONDS.toNanos(SLOW_CALL_SECONDS);
     boolean isSlow = startNanosByCall.values().stream().anyMatch(nanos -> nanos < slowNanos);
-    return failureByCall.values().stream()
-        .findFirst()
-        .orElse(isSlow ? "the store has not answered for %d s".formatted(SLOW_CALL_SECONDS) : "");
+    return isSlow && failureByCall.isEmpty()
+        ? "the store has not answered for %d s".formatted(SLOW_CALL_SECONDS)
+        : getRetriedFailure();
+  }
+
+  /** Returns why a call is being repeated, or the empty string. */
+  public String getRetriedFailure() {
+    return failureByCall.values().stream().findFirst().orElse("");
   }
 
   public boolean isClosed() {

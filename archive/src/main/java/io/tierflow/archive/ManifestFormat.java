@@ -10,8 +10,9 @@ import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
- * A manifest, or a partition's part of one, is a magic number, a CRC32C of what follows it, the
- * format version and a protobuf message. The first three have the same layout in every version.
+ * A manifest, a partition's part of one, or a record of an archive is a magic number, a CRC32C of
+ * what follows it, the format version and a protobuf message. The first three have the same layout
+ * in every version.
  */
 final class ManifestFormat {
   static final int MAX_BYTES = 64 << 20;
@@ -62,7 +63,7 @@ final class ManifestFormat {
       }
       nextSequence = object.getEnd();
     }
-    OptionalInt missingSlot = new SlotSources(manifest).findMissingSlot();
+    OptionalInt missingSlot = Manifests.findMissingSlot(manifest);
     if (missingSlot.isPresent()) {
       throw new InvalidBackupException(location, "lacks slot " + missingSlot.getAsInt());
     }

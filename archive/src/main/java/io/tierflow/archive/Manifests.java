@@ -5,6 +5,7 @@ import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Totals of a manifest. */
 public final class Manifests {
@@ -16,6 +17,7 @@ public final class Manifests {
       objects.addAll(partition.getDefinitionsList());
       objects.addAll(partition.getBaseList());
       objects.addAll(partition.getLogList());
+      partition.getOwnedLogsList().forEach(log -> objects.addAll(log.getObjectsList()));
     }
     return objects;
   }
@@ -30,6 +32,10 @@ public final class Manifests {
         .flatMap(partition -> partition.getBaseList().stream())
         .mapToLong(StoredObject::getContentBytes)
         .sum();
+  }
+
+  public static OptionalInt findMissingSlot(BackupManifest manifest) {
+    return new SlotSources(manifest).findMissingSlot();
   }
 
   public static int countDeployments(BackupManifest manifest) {

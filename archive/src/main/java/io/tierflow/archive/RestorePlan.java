@@ -1,7 +1,9 @@
 package io.tierflow.archive;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.OwnedLog;
 import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.SlotOrigin;
 import io.tierflow.archive.schema.StoredObject;
@@ -9,9 +11,11 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,18 +24,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
- * The objects from which one partition loads its slots, in order. Equal arguments give an equal
- * plan, so a new leader continues at a stored index.
+ * The objects of a backup, or of one record of an archive, from which one partition loads its
+ * slots, in order. Equal arguments give an equal plan, so a new leader continues at a stored index.
+ *
+ * @param sequence the record's, or 0 for a backup
  */
-public record RestorePlan(List<Step> steps, List<SlotOrigin> origins) {
+public record RestorePlan(
+    long sequence, long cutMillis, List<Step> steps, List<SlotOrigin> origins) {
   /**
    * @param slots the ranges of slots, or of namespaces, whose mutations count
    */
   public record Step(StoredObject object, NavigableMap<Integer, SlotRange> slots) {
     /** Blocks. */
-    public MutationBatch.Builder readMutations(BackupFiles files) throws IOException {
+    public MutationBatch.Builder readMutations(DataFiles files) throws IOException {
       MutationBatch.Builder selected = MutationBatch.newBuilder();
       for (Mutation mutation :
           files.readObject(object, MutationBatch.parser()).getMutationsList()) {
@@ -62,23 +70,49 @@ public record RestorePlan(List<Step> steps, List<SlotOrigin> origins) {
       Slots.createRange(StorageKeys.DEFINITION_NAMESPACE, StorageKeys.DEFINITION_NAMESPACE + 1);
 
   public static RestorePlan create(BackupManifest manifest, List<SlotRange> ownedRanges) {
-    BitSet ownedSlots = new BitSet();
-    ownedRanges.forEach(range -> ownedSlots.set(range.getStart(), range.getEnd()));
-    SlotSources sources = new SlotSources(manifest);
     List<Step> steps = new ArrayList<>();
     List<SlotOrigin> origins = new ArrayList<>();
-    for (PartitionBackup partition : manifest.getPartitionsList()) {
-      List<SlotRange> ranges =
-          Slots.listRanges(sources.selectSlots(partition.getPartitionId(), ownedSlots));
-      if (!ranges.isEmpty()) {
-        origins.add(
-            SlotOrigin.newBuilder().addAllSlots(ranges).setHeader(partition.getHeader()).build());
-        addSteps(steps, partition.getDefinitionsList(), List.of(DEFINITIONS));
-        addSteps(steps, partition.getBaseList(), ranges);
-        addSteps(steps, partition.getLogList(), ranges);
+    selectSources(manifest, ownedRanges)
+        .forEach((index, origin) -> {
+          PartitionBackup partition = manifest.getPartitions(index);
+          origins.add(origin);
+          addSteps(steps, partition.getDefinitionsList(), List.of(DEFINITIONS));
+          addSteps(steps, partition.getBaseList(), origin.getSlotsList());
+          addSteps(steps, partition.getLogList(), origin.getSlotsList());
+        });
+    return new RestorePlan(0, manifest.getCutMillis(), steps, origins);
+  }
+
+  /**
+   * A slot gets the logs of its owners in the order of their epochs. Each round takes the next
+   * epoch of every slot, so an object is read again only if some of its slots have moved.
+   */
+  public static RestorePlan create(ArchiveRecord record, List<SlotRange> ownedRanges) {
+    List<OwnedLog> logs =
+        record.getCut().getPartitionsList().stream()
+            .flatMap(partition -> partition.getOwnedLogsList().stream())
+            .toList();
+    BitSet ownedSlots = toBitSet(ownedRanges);
+    List<Step> steps = new ArrayList<>();
+    long[] epochBySlot = new long[Slots.COUNT];
+    Arrays.fill(epochBySlot, -1);
+    while (advanceEpochs(logs, epochBySlot)) {
+      for (OwnedLog log : logs) {
+        BitSet slots = new BitSet();
+        for (SlotAssignment owned : log.getSlotsList()) {
+          streamSlots(owned)
+              .filter(slot -> epochBySlot[slot] == owned.getEpoch())
+              .forEach(slots::set);
+        }
+        slots.and(ownedSlots);
+        addSteps(steps, log.getObjectsList(), Slots.listRanges(slots));
       }
     }
-    return new RestorePlan(steps, origins);
+    return new RestorePlan(
+        record.getSequence(),
+        record.getCut().getCutMillis(),
+        steps,
+        List.copyOf(selectSources(record.getCut(), ownedRanges).values()));
   }
 
   /** Returns the stored size of the objects before {@code stepIndex}. */
@@ -86,6 +120,51 @@ public record RestorePlan(List<Step> steps, List<SlotOrigin> origins) {
     return steps.subList(0, stepIndex).stream()
         .mapToLong(step -> step.object().getSizeBytes())
         .sum();
+  }
+
+  /**
+   * Sets each slot to its next epoch in {@code logs}, or to one beyond all. False if none has one.
+   */
+  private static boolean advanceEpochs(List<OwnedLog> logs, long[] epochBySlot) {
+    long[] previousEpochs = epochBySlot.clone();
+    Arrays.fill(epochBySlot, Long.MAX_VALUE);
+    for (OwnedLog log : logs) {
+      for (SlotAssignment owned : log.getSlotsList()) {
+        streamSlots(owned)
+            .filter(slot -> owned.getEpoch() > previousEpochs[slot])
+            .forEach(slot -> epochBySlot[slot] = Math.min(epochBySlot[slot], owned.getEpoch()));
+      }
+    }
+    return Arrays.stream(epochBySlot).anyMatch(epoch -> epoch != Long.MAX_VALUE);
+  }
+
+  /** Returns the origins of {@code ownedRanges}, by the index of their partition in {@code cut}. */
+  private static Map<Integer, SlotOrigin> selectSources(
+      BackupManifest cut, List<SlotRange> ownedRanges) {
+    BitSet ownedSlots = toBitSet(ownedRanges);
+    SlotSources sources = new SlotSources(cut);
+    Map<Integer, SlotOrigin> originByIndex = new TreeMap<>();
+    for (int index = 0; index < cut.getPartitionsCount(); index++) {
+      PartitionBackup partition = cut.getPartitions(index);
+      List<SlotRange> ranges =
+          Slots.listRanges(sources.selectSlots(partition.getPartitionId(), ownedSlots));
+      if (!ranges.isEmpty()) {
+        originByIndex.put(
+            index,
+            SlotOrigin.newBuilder().addAllSlots(ranges).setHeader(partition.getHeader()).build());
+      }
+    }
+    return originByIndex;
+  }
+
+  private static IntStream streamSlots(SlotAssignment assignment) {
+    return IntStream.range(assignment.getSlots().getStart(), assignment.getSlots().getEnd());
+  }
+
+  private static BitSet toBitSet(List<SlotRange> ranges) {
+    BitSet slots = new BitSet();
+    ranges.forEach(range -> slots.set(range.getStart(), range.getEnd()));
+    return slots;
   }
 
   private static void addSteps(

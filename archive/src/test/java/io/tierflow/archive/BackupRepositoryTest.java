@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.store.DirectoryStore;
@@ -12,13 +13,16 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.SlotRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,23 +90,25 @@ class BackupRepositoryTest {
 
   @Test
   void selectsTheNewestBackupOfRelatedClustersOnly() throws IOException {
-    assertThatThrownBy(() -> repository.selectBackup("")).hasMessageContaining("has no manifest");
+    assertThatThrownBy(() -> repository.selectPoint("", 0)).hasMessageContaining("has no manifest");
     // The clock was ahead at the first one.
     writeBackup(new BackupId("20270105-000000", CLUSTER_ID, 9), CLUSTER_ID);
     BackupId newest = new BackupId("20270101-000000", CLUSTER_ID, 10);
     writeBackup(newest, CLUSTER_ID);
     repository.getBackup(new BackupId("20270109-000000", CLUSTER_ID, 11)).writeMarker();
-    assertThat(repository.selectBackup("").getId()).isEqualTo(newest);
+    assertThat(repository.selectPoint("", 0).base().getId()).isEqualTo(newest.toString());
 
     BackupId restored = new BackupId("20270110-000000", 1, 3);
     writeBackup(restored, CLUSTER_ID);
-    assertThat(repository.selectBackup("").getId()).isEqualTo(restored);
+    assertThat(repository.selectPoint("", 0).base().getId()).isEqualTo(restored.toString());
 
     writeBackup(new BackupId("20270102-000000", 2, 3), 2);
-    assertThatThrownBy(() -> repository.selectBackup(""))
+    assertThatThrownBy(() -> repository.selectPoint("", 0))
         .hasMessageContaining("unrelated clusters");
-    assertThat(repository.selectBackup(newest.toString()).getId()).isEqualTo(newest);
-    assertThatThrownBy(() -> repository.selectBackup("../a")).hasMessageContaining("is not the id");
+    assertThat(repository.selectPoint(newest.toString(), 0).base().getId())
+        .isEqualTo(newest.toString());
+    assertThatThrownBy(() -> repository.selectPoint("../a", 0))
+        .hasMessageContaining("is not the id");
   }
 
   @Test
@@ -129,6 +135,90 @@ class BackupRepositoryTest {
     assertThat(repository.listIncompleteBackups()).containsExactly(foreignRunning.getId());
     assertThat(directory.resolve("data").toFile().list()).hasSize(keptIds.size() + 1);
     assertThat(keptIds).flatMap(id -> findProblems(repository.getBackup(id))).isEmpty();
+  }
+
+  @Test
+  void pointEndsAtItsTimeOrBeforeAGap() throws IOException {
+    writeBase(20, 3);
+    writeRecords(1, 1, 7);
+    writeRecords(8, 8, 12);
+
+    assertThat(LongStream.of(20, 29, 30, 59, 70, 110, 0).mapToObj(this::selectLastSequence))
+        .containsExactly(0L, 0L, 3L, 5L, 7L, 7L, 7L);
+    assertThatThrownBy(() -> repository.selectPoint("", 19))
+        .hasMessageContaining("has no point up to");
+  }
+
+  /** The replay would leave some records as they were before the backup. */
+  @Test
+  void pointHasNoRecordsThatEndBeforeItsBackup() throws IOException {
+    BackupManifest base = writeBase(45, 3);
+    writeRecords(1, 1, 4);
+
+    assertThat(repository.getArchive(CLUSTER_ID).findLastRecord(base, Long.MAX_VALUE)).isNull();
+    writeRecords(1, 5, 5);
+    assertThat(selectLastSequence(0)).isEqualTo(5);
+  }
+
+  @Test
+  void secondRecordOfAChainFollowsNoBackup() throws IOException {
+    writeBase(15, 2);
+    writeRecords(1, 1, 4);
+
+    assertThat(selectLastSequence(0)).isZero();
+  }
+
+  @Test
+  void invalidRecordRefusesOnlyAPointThatMayNeedIt() throws IOException {
+    writeBase(20, 3);
+    writeRecords(1, 1, 11);
+    Path file = directory.resolve("archives/fffffffffffffff9/records/000000000007");
+    Files.copy(file.resolveSibling("000000000006"), file, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(selectLastSequence(55)).isEqualTo(5);
+    assertThatThrownBy(() -> repository.selectPoint("", 0))
+        .hasMessageStartingWith(file + " belongs to another");
+  }
+
+  private long selectLastSequence(long maxCutMillis) {
+    try {
+      ArchiveRecord last = repository.selectPoint("", maxCutMillis).last();
+      return last == null ? 0 : last.getSequence();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private BackupManifest writeBase(long cutMillis, long archiveSequence) throws IOException {
+    BackupFiles files = repository.getBackup(new BackupId("20270101-000000", CLUSTER_ID, 1));
+    files.commitManifest(
+        createCut(cutMillis)
+            .setId(files.getId().toString())
+            .setArchiveSequence(archiveSequence)
+            .addPartitions(createPartition(ALL_SLOTS))
+            .build());
+    return files.readManifest();
+  }
+
+  /** The time of each is ten times its sequence. */
+  private void writeRecords(long startSequence, long first, long last) throws IOException {
+    for (long sequence = first; sequence <= last; sequence++) {
+      repository
+          .getArchive(CLUSTER_ID)
+          .createRecord(
+              ArchiveRecord.newBuilder()
+                  .setSequence(sequence)
+                  .setStartSequence(startSequence)
+                  .setCut(createCut(10 * sequence))
+                  .build());
+    }
+  }
+
+  private static BackupManifest.Builder createCut(long cutMillis) {
+    return BackupManifest.newBuilder()
+        .setClusterId(CLUSTER_ID)
+        .setCheckpoint(cutMillis)
+        .setCutMillis(cutMillis);
   }
 
   private BackupFiles writeBackup(BackupId id, long originClusterId) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.Empty;
 import io.tierflow.loadtest.DurationConverter;
+import io.tierflow.protocol.schema.ArchiveSettings;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.BackupSettings;
@@ -17,7 +18,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,6 +71,55 @@ final class BackupCommand {
           .setKeepCount(Objects.requireNonNullElse(keepCount, 0))
           .setBytesPerSecond((long) mebibytesPerSecond << 20)
           .build();
+    }
+  }
+
+  static final class ArchiveOptions {
+    @Option(
+        names = "--archive",
+        description =
+            "Also archive the log there, for a restore to a point in time and for a standby.")
+    boolean isEnabled;
+
+    @Option(
+        names = "--archive-interval",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description = "The time between two restorable points, from 250ms to 1m. Default: 1s.")
+    @Nullable Duration interval;
+
+    @Option(
+        names = "--archive-retention",
+        paramLabel = "DURATION",
+        converter = DurationConverter.class,
+        description =
+            "For how long those points stay restorable, unless --keep deletes their backup. Default: 24h.")
+    @Nullable Duration retention;
+
+    @Option(
+        names = "--fencing",
+        paramLabel = "manual|lease",
+        description =
+            "With lease, this cluster stops serving after 30 s without the store, so that a standby can take over safely. Default: manual.")
+    @Nullable String fencing;
+
+    void addTo(BackupSchedule.Builder schedule) {
+      if (fencing != null && !List.of("manual", "lease").contains(fencing)) {
+        throw new CommandException(
+            "--fencing must be manual or lease, and is '%s'".formatted(fencing));
+      }
+      if (isEnabled) {
+        schedule
+            .getArchiveBuilder()
+            .setIntervalMillis(
+                Objects.requireNonNullElse(interval, Duration.ofSeconds(1)).toMillis())
+            .setRetentionMillis(
+                Objects.requireNonNullElse(retention, Duration.ofDays(1)).toMillis())
+            .setUsesLease("lease".equals(fencing));
+      } else if (interval != null || retention != null || fencing != null) {
+        throw new CommandException(
+            "--archive-interval, --archive-retention and --fencing need --archive");
+      }
     }
   }
 
@@ -136,17 +189,32 @@ final class BackupCommand {
               converter = DurationConverter.class,
               description = "The time between two starts, such as 1h. At least 10s.")
           Duration interval,
-      @Mixin ConnectionOptions connection) {
-    BackupSchedule schedule =
+      @Mixin ArchiveOptions archive,
+      @Option(names = "--wait", description = "Show progress until the first backup has ended.")
+          boolean waits,
+      @Mixin ConnectionOptions connection)
+      throws InterruptedException {
+    BackupSchedule.Builder schedule =
         BackupSchedule.newBuilder()
             .setSettings(target.toSettings())
-            .setIntervalMillis(Math.max(1, interval.toMillis()))
-            .build();
-    submitOperation(connection, ControlRequest.newBuilder().setScheduleBackups(schedule));
-    printLine("Scheduled. 'tierflow backup status' shows the outcomes");
+            .setIntervalMillis(Math.max(1, interval.toMillis()));
+    archive.addTo(schedule);
+    try (AdminClient client = connection.openClient()) {
+      BackupState before = client.getClusterView().getMetadata().getBackups();
+      client.submitOperation(ControlRequest.newBuilder().setScheduleBackups(schedule));
+      printLine(
+          before.getSchedule().hasArchive() && !schedule.hasArchive()
+              ? "Scheduled without --archive, so the log archive has stopped"
+              : "Scheduled. 'tierflow backup status' shows the outcomes");
+      if (waits) {
+        awaitFirstBackup(client, before, schedule.hasArchive());
+      }
+    }
   }
 
-  @Command(name = "unschedule", description = "Removes the schedule. A running backup continues.")
+  @Command(
+      name = "unschedule",
+      description = "Removes the schedule, and stops the log archive. A running backup continues.")
   void removeSchedule(@Mixin ConnectionOptions connection) {
     submitOperation(
         connection,
@@ -179,6 +247,9 @@ final class BackupCommand {
                     schedule.getSettings().getLocation(),
                     Instant.ofEpochMilli(schedule.getNextMillis()))
             : "Schedule: none");
+    if (schedule.hasArchive()) {
+      printLine(describeArchive(state));
+    }
     long restorableMillis = state.getRestorableMillis();
     printLine(
         "Newest restorable point: "
@@ -203,11 +274,39 @@ final class BackupCommand {
                     .formatted(backupId)));
   }
 
+  /** With an archive, only a backup that it continues counts. */
+  private void awaitFirstBackup(AdminClient client, BackupState before, boolean hasArchive)
+      throws InterruptedException {
+    Set<String> earlierIds =
+        Stream.concat(Stream.of(before.getRunning()), before.getEndedList().stream())
+            .map(Backup::getId)
+            .collect(Collectors.toSet());
+    Backup backup =
+        awaitMetadata(
+                client,
+                metadata -> {
+                  BackupState state = metadata.getBackups();
+                  return state.getEndedCount() > 0
+                      && !earlierIds.contains(state.getEnded(0).getId())
+                      && (!hasArchive
+                          || state.getArchive().getHasBase()
+                          || !state.getEnded(0).getFailure().isEmpty());
+                })
+            .getBackups()
+            .getEnded(0);
+    if (!backup.getFailure().isEmpty()) {
+      throw new CommandException(describeBackup(backup) + ". The schedule stays");
+    }
+    printLine(describeBackup(backup));
+  }
+
   private Metadata awaitMetadata(AdminClient client, Predicate<Metadata> condition)
       throws InterruptedException {
     return Operations.awaitView(
             client,
-            operation -> operation.getKind() == ControlOperation.Kind.BACKUP,
+            operation ->
+                operation.getKind() == ControlOperation.Kind.BACKUP
+                    || operation.getKind() == ControlOperation.Kind.ARCHIVE,
             view -> condition.test(view.getMetadata()),
             command.commandLine().getErr())
         .getMetadata();
@@ -230,6 +329,25 @@ final class BackupCommand {
         : "%s has completed: %.1f MB, as of %s"
             .formatted(
                 name, backup.getSizeBytes() / 1e6, Instant.ofEpochMilli(backup.getCutMillis()));
+  }
+
+  private static String describeArchive(BackupState state) {
+    ArchiveSettings settings = state.getSchedule().getArchive();
+    String gapReason = state.getArchive().getGapReason();
+    return "Log archive: %s, every %d ms, kept for %d s, %s fencing%s"
+        .formatted(
+            getArchiveStateName(state),
+            settings.getIntervalMillis(),
+            settings.getRetentionMillis() / 1000,
+            settings.getUsesLease() ? "lease" : "manual",
+            gapReason.isEmpty() ? "" : ". Its last gap: " + gapReason);
+  }
+
+  private static String getArchiveStateName(BackupState state) {
+    if (state.getSuccessorClusterId() != 0) {
+      return "FENCED";
+    }
+    return state.getArchive().getHasBase() ? "RUNNING" : "AWAITING_BACKUP";
   }
 
   private static ObjectNode renderBackup(Backup backup) {
@@ -257,6 +375,15 @@ final class BackupCommand {
           .put("intervalMillis", schedule.getIntervalMillis())
           .put("keep", schedule.getSettings().getKeepCount())
           .put("next", Instant.ofEpochMilli(schedule.getNextMillis()).toString());
+    }
+    if (state.getSchedule().hasArchive()) {
+      ArchiveSettings settings = state.getSchedule().getArchive();
+      json.putObject("archive")
+          .put("state", getArchiveStateName(state))
+          .put("intervalMillis", settings.getIntervalMillis())
+          .put("retentionMillis", settings.getRetentionMillis())
+          .put("fencing", settings.getUsesLease() ? "lease" : "manual")
+          .put("lastGap", state.getArchive().getGapReason());
     }
     if (state.getRestorableMillis() != 0) {
       json.put("restorableTime", Instant.ofEpochMilli(state.getRestorableMillis()).toString());

@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      StandbyCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,
       ResourceCommand.class,

@@ -3,18 +3,20 @@ package io.tierflow.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.protobuf.Empty;
 import io.tierflow.loadtest.load.LoadRun;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.Restore;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Spec;
     name = "restore",
     sortOptions = false,
     description =
-        "Loads a backup into a new cluster of any size, which serves nothing until 'restore finish'.")
+        "Loads a backup, or a point in time of the log archive, into a new cluster of any size, which serves nothing until 'restore finish'.")
 @SuppressWarnings("NullAway.Init") // picocli injects the spec.
 final class RestoreCommand implements Callable<Integer> {
   private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(60);
@@ -44,6 +46,13 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--backup", paramLabel = "ID", description = "Default: the newest one.")
   String backupId = "";
 
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = TimeConverter.DESCRIPTION)
+  long maxCutMillis;
+
   @Option(names = "--wait", description = "Show progress until the backup is loaded or refused.")
   boolean waits;
 
@@ -58,33 +67,16 @@ final class RestoreCommand implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), "Missing --from, or 'finish'");
     }
     try (AdminClient client = connection.openClient()) {
-      long metadataIndex =
-          client
-              .submitOperation(
-                  ControlRequest.newBuilder()
-                      .setStartRestore(
-                          ControlRequest.StartRestore.newBuilder()
-                              .setLocation(location)
-                              .setBackupId(backupId)))
-              .getMetadataIndex();
-      // The manifest is read at once, so most refusals need no --wait.
-      Set<Restore.Phase> awaitedPhases =
-          waits
-              ? EnumSet.range(Restore.Phase.LOADED, Restore.Phase.REFUSED)
-              : EnumSet.range(Restore.Phase.CHECKING, Restore.Phase.REFUSED);
       ClusterView view =
-          Operations.awaitView(
+          startRestore(
               client,
-              operation -> operation.getKind() == ControlOperation.Kind.RESTORE,
-              current ->
-                  current.getMetadata().getIndex() >= metadataIndex
-                      && awaitedPhases.contains(current.getMetadata().getRestore().getPhase()),
+              ControlRequest.StartRestore.newBuilder()
+                  .setLocation(location)
+                  .setBackupId(backupId)
+                  .setMaxCutMillis(maxCutMillis),
+              restore -> !waits || restore.getPhase() == Restore.Phase.LOADED,
               command.commandLine().getErr());
       Restore restore = view.getMetadata().getRestore();
-      if (restore.getPhase() == Restore.Phase.REFUSED) {
-        throw new CommandException(
-            "The restore is refused, and nothing has changed: " + restore.getFailure());
-      }
       command.commandLine().getOut().println(printsJson ? renderJson(restore) : describeView(view));
     }
     return 0;
@@ -104,23 +96,69 @@ final class RestoreCommand implements Callable<Integer> {
     try (AdminClient client = finishConnection.openClient()) {
       client.submitOperation(
           ControlRequest.newBuilder().setFinishRestore(Empty.getDefaultInstance()));
-      if (!LoadRun.waitUntil(() -> isServing(client.getClusterView()), SERVING_TIMEOUT)) {
-        throw new CommandException(
-            "The restore is finished, but some partitions do not serve after %d s. Check 'tierflow status'"
-                .formatted(SERVING_TIMEOUT.toSeconds()));
-      }
-      Restore restore = client.getClusterView().getMetadata().getRestore();
+      Restore restore = awaitServing(client).getMetadata().getRestore();
       command
           .commandLine()
           .getOut()
           .println(
               printsResultJson
                   ? renderJson(restore)
-                  : "The cluster serves backup %s, after a downtime of %d s. It has no backup schedule yet"
+                  : "The cluster serves the state of %s, after a downtime of %d s. It has no backup schedule yet"
                       .formatted(
-                          restore.getBackupId(),
+                          Instant.ofEpochMilli(restore.getCutMillis()),
                           Math.max(0, restore.getFinishMillis() - restore.getCutMillis()) / 1000));
     }
+  }
+
+  /**
+   * Returns once the point is selected and satisfies {@code condition}. Throws if it is refused.
+   */
+  static ClusterView startRestore(
+      AdminClient client,
+      ControlRequest.StartRestore.Builder request,
+      Predicate<Restore> condition,
+      PrintWriter progress)
+      throws InterruptedException {
+    // The manifest is read at once, so most refusals need no --wait.
+    ClusterView view =
+        submitAndAwait(
+            client,
+            ControlRequest.newBuilder().setStartRestore(request),
+            restore ->
+                !Restores.isInProgress(restore)
+                    || (Restores.isPausing(restore) && condition.test(restore)),
+            progress);
+    Restore restore = view.getMetadata().getRestore();
+    if (restore.getPhase() == Restore.Phase.REFUSED) {
+      throw new CommandException(
+          "The restore is refused, and nothing has changed: " + restore.getFailure());
+    }
+    return view;
+  }
+
+  static ClusterView submitAndAwait(
+      AdminClient client,
+      ControlRequest.Builder request,
+      Predicate<Restore> condition,
+      PrintWriter progress)
+      throws InterruptedException {
+    long metadataIndex = client.submitOperation(request).getMetadataIndex();
+    return Operations.awaitView(
+        client,
+        operation -> operation.getKind() == ControlOperation.Kind.RESTORE,
+        view ->
+            view.getMetadata().getIndex() >= metadataIndex
+                && condition.test(view.getMetadata().getRestore()),
+        progress);
+  }
+
+  static ClusterView awaitServing(AdminClient client) throws InterruptedException {
+    if (!LoadRun.waitUntil(() -> isServing(client.getClusterView()), SERVING_TIMEOUT)) {
+      throw new CommandException(
+          "The restore is finished, but some partitions do not serve after %d s. Check 'tierflow status'"
+              .formatted(SERVING_TIMEOUT.toSeconds()));
+    }
+    return client.getClusterView();
   }
 
   private static boolean isServing(ClusterView view) {
@@ -137,8 +175,11 @@ final class RestoreCommand implements Callable<Integer> {
   private static String describeView(ClusterView view) {
     Restore restore = view.getMetadata().getRestore();
     String name =
-        "Backup %s, as of %s,"
-            .formatted(restore.getBackupId(), Instant.ofEpochMilli(restore.getCutMillis()));
+        "Backup %s%s, as of %s,"
+            .formatted(
+                restore.getBackupId(),
+                restore.getLastSequence() == 0 ? "" : " with the log archive",
+                Instant.ofEpochMilli(restore.getCutMillis()));
     if (restore.getPhase() == Restore.Phase.FINISHED) {
       return name + " is restored";
     }

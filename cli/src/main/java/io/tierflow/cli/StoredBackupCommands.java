@@ -3,26 +3,31 @@ package io.tierflow.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.archive.ArchiveClient;
+import io.tierflow.archive.ArchiveFiles;
 import io.tierflow.archive.BackupFiles;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.InvalidBackupException;
 import io.tierflow.archive.Manifests;
+import io.tierflow.archive.RestorePoint;
+import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
-import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.archive.store.ObjectStore;
 import io.tierflow.archive.store.StoreLocations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -70,6 +75,25 @@ final class StoredBackupCommands {
 
   @Command(name = "list", description = "Lists the backups at a location, the oldest first.")
   static final class ListCommand extends StoreCommand {
+    private final Map<Long, List<Long>> sequencesByCluster = new HashMap<>();
+
+    private void addArchiveEnd(ObjectNode row, ArchiveFiles archive, BackupManifest base)
+        throws IOException {
+      List<Long> sequences = sequencesByCluster.get(base.getClusterId());
+      if (sequences == null) {
+        sequences = archive.listSequences();
+        sequencesByCluster.put(base.getClusterId(), sequences);
+      }
+      try {
+        ArchiveRecord last = archive.findLastRecord(base, Long.MAX_VALUE, sequences);
+        if (last != null) {
+          row.put("archivedUntil", Instant.ofEpochMilli(last.getCut().getCutMillis()).toString());
+        }
+      } catch (InvalidBackupException problem) {
+        row.put("archiveProblem", problem.getMessage());
+      }
+    }
+
     @Override
     void runCommand(BackupRepository repository, PrintWriter output) throws IOException {
       NavigableMap<String, ObjectNode> rowById = new TreeMap<>();
@@ -79,7 +103,9 @@ final class StoredBackupCommands {
       for (BackupId id : repository.listBackups()) {
         ObjectNode row = createRow(id);
         try {
-          addManifest(row.put("state", "COMPLETED"), repository.getBackup(id).readManifest());
+          BackupManifest manifest = repository.getBackup(id).readManifest();
+          addManifest(row.put("state", "COMPLETED"), manifest);
+          addArchiveEnd(row, repository.getArchive(id.clusterId()), manifest);
         } catch (InvalidBackupException problem) {
           row.put("state", "INVALID").put("problem", problem.getMessage());
         }
@@ -91,57 +117,77 @@ final class StoredBackupCommands {
         output.println(json);
         return;
       }
-      String rowFormat = "%-44s %-11s %-25s %s%n";
-      output.printf(rowFormat, "ID", "STATE", "AS OF", "MB");
+      String rowFormat = "%-47s %-11s %-25s %-25s %s%n";
+      output.printf(rowFormat, "ID", "STATE", "AS OF", "ARCHIVED UNTIL", "MB");
       for (ObjectNode row : rowById.values()) {
         output.printf(
             rowFormat,
             row.path("id").asText(),
             row.path("state").asText(),
             row.path("time").asText(row.path("problem").asText()),
+            row.path("archivedUntil").asText(row.path("archiveProblem").asText()),
             row.has("sizeBytes") ? "%.1f".formatted(row.path("sizeBytes").asLong() / 1e6) : "");
       }
     }
   }
 
-  @Command(name = "verify", description = "Reads a whole backup, and checks every file.")
+  @Command(
+      name = "verify",
+      description = "Checks every file that 'restore' with the same options would load.")
   static final class VerifyCommand extends StoreCommand {
     @Option(names = "--backup", paramLabel = "ID", description = "Default: the newest one.")
     String backupId = "";
 
+    @Option(
+        names = "--time",
+        paramLabel = "TIME",
+        converter = TimeConverter.class,
+        description = TimeConverter.DESCRIPTION)
+    long maxCutMillis;
+
     @Override
     void runCommand(BackupRepository repository, PrintWriter output) throws IOException {
-      BackupFiles files = repository.selectBackup(backupId);
-      BackupManifest manifest = files.readManifest();
-      List<StoredObject> objects = Manifests.listObjects(manifest);
+      RestorePoint point = repository.selectPoint(backupId, maxCutMillis);
+      BackupFiles files = repository.getBackup(point.base().getId());
+      Instant time = Instant.ofEpochMilli(point.getCut().getCutMillis());
+      Iterator<Optional<String>> results =
+          Stream.concat(
+                  files.findProblems(Manifests.listObjects(point.base())),
+                  repository
+                      .getArchive(files.getId().clusterId())
+                      .findProblems(
+                          point.base().getArchiveSequence(),
+                          point.last() == null ? -1 : point.last().getSequence()))
+              .iterator();
       List<String> problems = new ArrayList<>();
-      Iterator<Optional<String>> results = files.findProblems(objects).iterator();
-      for (int count = 1; results.hasNext(); count++) {
+      int fileCount = 0;
+      while (results.hasNext()) {
         results.next().ifPresent(problems::add);
-        if (count % PROGRESS_OBJECT_COUNT == 0) {
-          command.commandLine().getErr().printf("%d of %d files read%n", count, objects.size());
+        if (++fileCount % PROGRESS_OBJECT_COUNT == 0) {
+          command.commandLine().getErr().printf("%d files read%n", fileCount);
         }
       }
       if (printsJson) {
-        ObjectNode json = addManifest(createRow(files.getId()), manifest);
+        ObjectNode json =
+            addManifest(createRow(files.getId()), point.base()).put("time", time.toString());
         problems.forEach(json.put("valid", problems.isEmpty()).putArray("problems")::add);
         output.println(json);
       }
+      String name =
+          "Backup " + files.getId() + (point.last() == null ? "" : " with the log archive");
       if (!problems.isEmpty()) {
         throw new CommandException(
-            "Backup %s cannot be restored, because of %d of its %d files. Use another backup, or a copy of these:%n%s"
+            "%s cannot be restored, because of %d of its %d files. Use another backup, or a copy of these:%n%s"
                 .formatted(
-                    files.getId(),
+                    name,
                     problems.size(),
-                    objects.size(),
+                    fileCount,
                     problems.stream()
                         .limit(MAX_PRINTED_PROBLEM_COUNT)
                         .collect(Collectors.joining(System.lineSeparator()))));
       }
       if (!printsJson) {
-        output.printf(
-            "Backup %s is intact: %d files, as of %s%n",
-            files.getId(), objects.size(), Instant.ofEpochMilli(manifest.getCutMillis()));
+        output.printf("%s is intact: %d files, as of %s%n", name, fileCount, time);
       }
     }
   }

@@ -122,11 +122,13 @@ final class ControlLeader {
             session,
             channel.context.loop(),
             channel.archives,
+            deployments,
             () -> getCommittedDeployments().reader(),
             checkpoints::raiseCheckpoint,
-            () -> proposeChanges(MutationBatch.newBuilder()));
+            this::proposeRewrites);
     backups = new BackupCoordinator(context);
-    restores = new RestoreCoordinator(context, deployments, watermark::resetWatermark);
+    resizes.holdRetirementsWhile(backups::needsPartition);
+    restores = new RestoreCoordinator(context, watermark::resetWatermark);
     status = new StatusReporter(state, statistics, resizes, backups, restores);
     RequestExecutor executor =
         new RequestExecutor(state, statistics, deployments, resizes, backups, restores, status);
@@ -326,13 +328,13 @@ final class ControlLeader {
     } else {
       checkpoints.onTick(TICK_MILLIS);
     }
+    backups.onTick(TICK_MILLIS);
     if (state.getHeader().getCheckpoint() > previousCheckpoint) {
       eventRetention.applyLimits();
       HistoryRules.planIndexNode(state, members::isNodeDead);
     }
-    backups.onTick(TICK_MILLIS);
-    restores.onTick();
-    if (!backups.hasCut() && !restores.isInProgress()) {
+    restores.onTick(TICK_MILLIS);
+    if (!backups.needsDeployments() && !restores.isInProgress()) {
       reclaimer.onTick(TICK_MILLIS);
     }
     status.onTick(TICK_MILLIS);
@@ -365,6 +367,12 @@ final class ControlLeader {
     if (!stopped && session.isAcceptingProposals()) {
       proposeChanges(MutationBatch.newBuilder());
     }
+  }
+
+  private void proposeRewrites(List<Deployment> rewritten) {
+    MutationBatch.Builder batch = MutationBatch.newBuilder();
+    rewritten.forEach(deployment -> ControlStore.replaceDeployment(batch, deployment));
+    proposeChanges(batch);
   }
 
   /** Proposes {@code batch} and the changes of the state as one entry. */

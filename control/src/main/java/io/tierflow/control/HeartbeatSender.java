@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MoveReport;
+import io.tierflow.protocol.schema.RestoreReport;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
@@ -102,9 +103,7 @@ final class HeartbeatSender {
     entryByGroup.put(
         report.getGroupId(),
         new Entry(report, previous == null ? 0 : previous.purgeRoundAtArrival(), purgeRound));
-    if (!isRecorded(report)
-        || (previous != null
-            && !getReleasedEpochs(report).equals(getReleasedEpochs(previous.report())))) {
+    if (!isRecorded(report) || (previous != null && hasFinishedStep(previous.report(), report))) {
       requestHeartbeat();
     }
   }
@@ -176,6 +175,17 @@ final class HeartbeatSender {
                   || Groups.getNextPhase(move, report.getGroupId(), moveReport.getStep())
                       == move.getPhase();
             });
+  }
+
+  /** These steps change no metadata by themselves, but the control leader waits for them. */
+  private static boolean hasFinishedStep(GroupReport previous, GroupReport report) {
+    RestoreReport restore = report.getRestore();
+    return !getReleasedEpochs(report).equals(getReleasedEpochs(previous))
+        || (!report.getArchive().getPart().isEmpty()
+            && !report.getArchive().equals(previous.getArchive()))
+        || restore.getIsChecked() != previous.getRestore().getIsChecked()
+        || restore.getHasBase() != previous.getRestore().getHasBase()
+        || restore.getSequence() != previous.getRestore().getSequence();
   }
 
   /** A release changes no metadata, but its report has the final size of the move. */

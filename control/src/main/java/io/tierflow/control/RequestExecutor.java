@@ -56,6 +56,12 @@ final class RequestExecutor {
           || request.hasCreateBackup()) {
         restores.requireNoRestore();
       }
+      if (request.hasDeploy()
+          || request.hasDeleteDefinitionKey()
+          || request.hasResize()
+          || request.hasScheduleBackups()) {
+        backups.requireNoSuccessor();
+      }
       switch (request.getOperationCase()) {
         case DEPLOY -> deployResources(request.getDeploy(), response);
         case DELETE_DEFINITION_KEY -> deleteDefinition(request.getDeleteDefinitionKey(), response);
@@ -98,6 +104,7 @@ final class RequestExecutor {
         case SCHEDULE_BACKUPS -> backups.setSchedule(request.getScheduleBackups());
         case START_RESTORE -> restores.startRestore(request.getStartRestore());
         case FINISH_RESTORE -> restores.finishRestore();
+        case PROMOTE_STANDBY -> restores.promoteStandby(request.getPromoteStandby());
         case GET_STATUS -> response.setControlStatus(status.createStatus());
         case OPERATION_NOT_SET ->
             throw new RefusalException("the request names no known operation");

@@ -77,7 +77,7 @@ final class StatusReporter {
                         move.getTargetPartitionId()));
       }
     }
-    backups.describeOperation().ifPresent(status::addOperations);
+    status.addAllOperations(backups.describeOperations());
     restores.describeOperation().ifPresent(status::addOperations);
     state.getMembers().forEach(member -> describeMember(member, status));
     state.getLiveGroups().forEach(group -> describeGroup(group, status));

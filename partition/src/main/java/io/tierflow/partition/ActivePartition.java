@@ -2,7 +2,9 @@ package io.tierflow.partition;
 
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.GatewayId;
+import io.tierflow.partition.backup.ArchiveSource;
 import io.tierflow.partition.backup.BackupSource;
+import io.tierflow.partition.backup.PrimaryFence;
 import io.tierflow.partition.backup.RestoreTarget;
 import io.tierflow.partition.command.PartitionEngineHost;
 import io.tierflow.partition.command.PartitionState;
@@ -44,6 +46,8 @@ final class ActivePartition {
   private final HandoffSource handoffSource;
   private final HandoffTarget handoffTarget;
   private final BackupSource backupSource;
+  private final ArchiveSource archiveSource;
+  private final PrimaryFence fence;
   private final RestoreTarget restoreTarget;
   private final DictionaryRemover dictionaryRemover;
   private final PartitionEvents events;
@@ -71,6 +75,8 @@ final class ActivePartition {
     handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
     backupSource =
         new BackupSource(state, deployments::hasPendingReclamation, reportTrigger::requestRun);
+    archiveSource = new ArchiveSource(state, reportTrigger::requestRun);
+    fence = new PrimaryFence(state);
     restoreTarget = new RestoreTarget(state, engine, reportTrigger::requestRun);
   }
 
@@ -89,6 +95,7 @@ final class ActivePartition {
     state.scheduler.stop();
     handoffSource.close();
     backupSource.close();
+    archiveSource.close();
     restoreTarget.close();
     deployments.close();
     closeReferenceScanner();
@@ -119,9 +126,13 @@ final class ActivePartition {
         .reduce(0, (first, second) -> Math.abs(first) >= Math.abs(second) ? first : second);
   }
 
-  /** False while a restored log lacks deployments that were acknowledged without it. */
-  boolean isAcceptingMessages() {
-    return state.counters.deploymentSequence >= recordedDeploymentSequence;
+  /**
+   * False while a restored log lacks deployments that were acknowledged without it, and for
+   * requests while a standby may have taken over.
+   */
+  boolean isAcceptingMessage(Envelope envelope) {
+    return state.counters.deploymentSequence >= recordedDeploymentSequence
+        && (fence.isServing() || !envelope.hasRequests());
   }
 
   void onMessage(int fromNodeId, Envelope envelope) {
@@ -191,6 +202,7 @@ final class ActivePartition {
     state.clock.recordNewReplicas();
     state.pipeline.runAppliedActions();
     state.scheduler.requestRun();
+    archiveSource.onSessionProgress();
     if (state.counters.isRestoring) {
       restoreTarget.advanceRestore();
     }
@@ -214,7 +226,9 @@ final class ActivePartition {
     if (!state.session.isAcceptingProposals()) {
       return;
     }
-    engine.onTick();
+    if (fence.isServing()) {
+      engine.onTick();
+    }
     advanceControlOrders();
     advanceReferenceScan();
     if (!state.counters.isRestoring) {
@@ -235,7 +249,12 @@ final class ActivePartition {
   private void advanceControlOrders() {
     restoreTarget.advanceRestore();
     backupSource.advanceBackup();
-    deployments.installNextDeployment();
+    fence.advanceFence();
+    archiveSource.advanceArchive();
+    // An installation acknowledges a deployment. The archive waits for those of reclamations.
+    if (fence.isServing() || deployments.hasPendingReclamation()) {
+      deployments.installNextDeployment();
+    }
     if (state.session.isAcceptingProposals() && !state.counters.isRestoring) {
       // A reclamation decides whether a handoff includes the definitions.
       if (outgoingMoves.isEmpty() || !deployments.hasPendingReclamation()) {
@@ -296,6 +315,7 @@ final class ActivePartition {
         .map(ReferenceScanner::getResult)
         .ifPresent(builder::setReferences);
     backupSource.createReport().ifPresent(builder::setBackup);
+    archiveSource.createReport().ifPresent(builder::setArchive);
     restoreTarget.createReport().ifPresent(builder::setRestore);
     outgoingMoves.forEach(move -> builder.addMoves(handoffSource.createReport(move)));
     incomingMoves.forEach(move -> builder.addMoves(handoffTarget.createReport(move)));

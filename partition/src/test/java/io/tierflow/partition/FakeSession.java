@@ -3,6 +3,7 @@ package io.tierflow.partition;
 import com.google.protobuf.ByteString;
 import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
@@ -14,6 +15,7 @@ import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** A leader session whose entries commit after 1 ms and apply after 10 ms, unless it is held. */
 class FakeSession implements LeaderSession {
@@ -107,6 +109,21 @@ class FakeSession implements LeaderSession {
   public long getAppliedIndex() {
     return appliedIndex;
   }
+
+  /** It keeps no log. */
+  @Override
+  public long getFirstIndex() {
+    return lastIndex + 1;
+  }
+
+  @Override
+  public void readCommittedEntries(
+      long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    loop.execute(() -> callback.accept(List.of()));
+  }
+
+  @Override
+  public void retainEntries(long fromIndex) {}
 
   @Override
   public Assignment getCommittedAssignment() {

@@ -256,7 +256,7 @@ class BackupLifecycleTest {
         .map(BackupId::toString)
         .isEqualTo(List.copyOf(completedIds).subList(3, 5));
     assertThat(scenario.cluster.getNewestMetadata().getBackups().getRestorableMillis())
-        .isEqualTo(repository.selectBackup("").readManifest().getCutMillis());
+        .isEqualTo(repository.selectPoint("", 0).base().getCutMillis());
     assertOnlyListedFiles();
   }
 

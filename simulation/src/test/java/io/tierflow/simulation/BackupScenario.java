@@ -16,6 +16,7 @@ import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.invariant.ConvergenceCheck;
@@ -128,6 +129,11 @@ final class BackupScenario {
   /** Starts an empty cluster in place of the current one, whose machines are lost. */
   SimulatedCluster replaceCluster(ClusterSettings settings) {
     cluster.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    return addCluster(settings, archive);
+  }
+
+  /** Starts an empty cluster, which gets the later operations. */
+  SimulatedCluster addCluster(ClusterSettings settings, SimulatedArchive store) {
     VersionRange levels =
         cluster.getMachines().stream()
             .map(Machine::getFeatureLevels)
@@ -135,7 +141,7 @@ final class BackupScenario {
             .orElseThrow();
     cluster = new SimulatedCluster(source.getScheduler(), settings);
     cluster.getMachines().forEach(machine -> machine.setFeatureLevels(levels));
-    cluster.setArchive(archive);
+    cluster.setArchive(store);
     cluster.getMachines().forEach(Machine::start);
     cluster.waitUntilEmpty(
         "the new cluster", new ConvergenceCheck(cluster, Set.of())::findProblems, TIMEOUT);
@@ -177,31 +183,86 @@ final class BackupScenario {
 
   /** Requires the phase LOADED, and that every partition has a leader. */
   void finishRestore(Backup backup) {
+    finishRestore(backup.getCutCheckpoint());
+  }
+
+  void finishRestore(long checkpoint) {
     Restore restore = cluster.getNewestMetadata().getRestore();
     Violation.require(restore.getPhase() == Restore.Phase.LOADED, "a restore loads", () -> restore);
-    oracle.verifyRecords(backup.getCutCheckpoint(), cluster);
+    oracle.verifyRecords(checkpoint, cluster);
     ControlRequest.Builder finish =
         ControlRequest.newBuilder().setFinishRestore(Empty.getDefaultInstance());
     cluster.waitUntil(
         "the finish",
         () -> submitOperation(finish).getStatus() == ControlResponse.Status.OK,
         TIMEOUT);
+    moveClients(checkpoint);
+  }
+
+  /**
+   * Whether a node has the metadata that finishes the restore. No partition has served yet then.
+   */
+  boolean hasBegunFinish() {
+    return findFinishedRestore().isPresent();
+  }
+
+  /** For a standby, which finishes by itself. Call it as soon as {@link #hasBegunFinish}. */
+  Restore verifyFinish() {
+    Restore restore = findFinishedRestore().orElseThrow();
+    oracle.verifyRecords(restore.getCheckpoint(), cluster);
+    moveClients(restore.getCheckpoint());
+    return restore;
+  }
+
+  RestoreOracle getOracle() {
+    return oracle;
+  }
+
+  /** The cluster's own copy of the newest metadata is only sampled. */
+  private Optional<Restore> findFinishedRestore() {
+    return cluster.getRunningNodes().stream()
+        .map(node -> node.core().getMetadata().getRestore())
+        .filter(restore -> restore.getPhase() == Restore.Phase.FINISHED)
+        .findFirst();
+  }
+
+  private void moveClients(long checkpoint) {
     cluster.waitUntil("the partitions' finish", () -> RestoreOracle.hasFinished(cluster), TIMEOUT);
-    oracle.verifyHeaders(backup.getCutCheckpoint(), cluster);
+    oracle.verifyHeaders(checkpoint, cluster);
     Violation.require(
-        silentCheckpoint <= backup.getCutCheckpoint(),
+        silentCheckpoint <= checkpoint,
         "the test's clients know nothing after the cut",
-        () -> backup);
+        () -> checkpoint);
     workload.moveToCluster(cluster);
   }
 
   /** Uses a client of its own, which always gets its results. */
   ControlResponse submitOperation(ControlRequest.Builder request) {
+    return submitOperation(cluster, request);
+  }
+
+  static ControlResponse submitOperation(SimulatedCluster cluster, ControlRequest.Builder request) {
     request.setIdempotencyId(cluster.getScheduler().getRandom().nextLong());
     List<ControlResponse> responses = new ArrayList<>();
     new ClusterClient(cluster).sendControlUntilAnswered(request.build(), responses::add);
     cluster.waitUntil("an operation", () -> !responses.isEmpty(), TIMEOUT);
     return responses.getFirst();
+  }
+
+  static ControlResponse submitOperationOnce(SimulatedCluster cluster, ControlRequest request) {
+    List<ControlResponse> responses = new ArrayList<>();
+    RunningNode node = cluster.getRunningNodes().getFirst();
+    node.loop()
+        .execute(() -> node.core().getControlPlane().submitRequest(request, 5_000, responses::add));
+    cluster.waitUntil("an operation", () -> !responses.isEmpty(), TIMEOUT);
+    return responses.getFirst();
+  }
+
+  CallResult sendRequestOnce(Request.Builder request) {
+    List<CallResult> results = new ArrayList<>();
+    new ClusterClient(cluster).sendOnce(request, null, results::add);
+    cluster.waitUntil("a call", () -> !results.isEmpty(), TIMEOUT);
+    return results.getFirst();
   }
 
   /** Returns the deployment of a new version of the process {@code register}. */

@@ -98,7 +98,7 @@ class RandomBackupTest {
   }
 
   /** The faults end after 30 s at the latest, since some combinations permit no progress. */
-  private static FaultInjector startFaults(
+  static FaultInjector startFaults(
       SimulatedCluster cluster, List<FaultType> faultTypes, RandomGenerator random) {
     FaultInjector faults = new FaultInjector(cluster);
     faults.startFaults(faultTypes, Duration.ofMillis(random.nextLong(100, 2_000)));

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -23,7 +24,9 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -35,6 +38,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 public final class S3Store implements ObjectStore {
   /** Bounds one attempt, whose server may send a byte now and then. The client makes several. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int MAX_DELETED_COUNT = 1_000;
 
   /**
    * Nothing is looked up in the environment.
@@ -159,6 +164,32 @@ public final class S3Store implements ObjectStore {
   public void deleteObject(String name) throws IOException {
     callServer(
         "delete", name, key -> client.deleteObject(request -> request.bucket(bucket).key(key)));
+  }
+
+  /** One request deletes a page of the listing. */
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    for (List<String> names :
+        listObjects(directory).stream().gather(Gatherers.windowFixed(MAX_DELETED_COUNT)).toList()) {
+      List<ObjectIdentifier> objects =
+          names.stream()
+              .map(name -> ObjectIdentifier.builder().key(keyPrefix + name).build())
+              .toList();
+      List<S3Error> errors =
+          callServer(
+              "delete",
+              directory,
+              _ ->
+                  client
+                      .deleteObjects(request ->
+                          request.bucket(bucket).delete(delete -> delete.objects(objects)))
+                      .errors());
+      if (!errors.isEmpty()) {
+        throw new IOException(
+            "Cannot delete s3://%s/%s: %s"
+                .formatted(bucket, errors.getFirst().key(), errors.getFirst().message()));
+      }
+    }
   }
 
   @Override

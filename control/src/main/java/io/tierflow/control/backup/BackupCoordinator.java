@@ -6,6 +6,7 @@ import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.Restores;
+import io.tierflow.protocol.schema.ArchiveSettings;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.BackupSettings;
@@ -21,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts backups on request and on schedule, and records how they end. */
+/**
+ * Starts backups on request and on schedule, records how they end, and runs the schedule's archive.
+ */
 public final class BackupCoordinator {
   public static final long MIN_INTERVAL_MILLIS = 10_000;
+  public static final long MIN_ARCHIVE_INTERVAL_MILLIS = 250;
+  public static final long MAX_ARCHIVE_INTERVAL_MILLIS = 60_000;
   public static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(BackupCoordinator.class);
@@ -36,11 +41,13 @@ public final class BackupCoordinator {
 
   private final CoordinatorContext context;
   private final ClusterState state;
+  private final ArchiveCoordinator archive;
   private @Nullable BackupRun run;
 
   public BackupCoordinator(CoordinatorContext context) {
     this.context = context;
     state = context.state();
+    archive = new ArchiveCoordinator(context);
   }
 
   public static void checkLocation(String location) throws RefusalException {
@@ -52,6 +59,7 @@ public final class BackupCoordinator {
 
   /** Continues the backup of an earlier leader, whose cut this one cannot describe. */
   public void start() {
+    archive.start();
     if (getState().hasRunning()) {
       editState().getRunningBuilder().clearCutCheckpoint();
       startRun();
@@ -59,6 +67,11 @@ public final class BackupCoordinator {
   }
 
   public void stop() {
+    archive.stop();
+    stopRun();
+  }
+
+  private void stopRun() {
     if (run != null) {
       run.close();
       run = null;
@@ -89,6 +102,7 @@ public final class BackupCoordinator {
   /** The first backup of a schedule starts at once. */
   public void setSchedule(BackupSchedule schedule) throws RefusalException {
     if (schedule.getIntervalMillis() == 0) {
+      archive.changeSchedule(BackupSchedule.getDefaultInstance());
       editState().clearSchedule();
       return;
     }
@@ -97,21 +111,51 @@ public final class BackupCoordinator {
       throw new RefusalException(
           "the interval must be at least %d s".formatted(MIN_INTERVAL_MILLIS / 1000));
     }
-    editState().setSchedule(schedule.toBuilder().setNextMillis(context.getWallClockMillis()));
+    ArchiveSettings settings = schedule.getArchive();
+    if (schedule.hasArchive()
+        && (settings.getIntervalMillis() < MIN_ARCHIVE_INTERVAL_MILLIS
+            || settings.getIntervalMillis() > MAX_ARCHIVE_INTERVAL_MILLIS
+            || settings.getRetentionMillis() <= 0)) {
+      throw new RefusalException(
+          "the archive's interval must be from %d ms to %d s, and its retention positive"
+              .formatted(MIN_ARCHIVE_INTERVAL_MILLIS, MAX_ARCHIVE_INTERVAL_MILLIS / 1000));
+    }
+    archive.changeSchedule(schedule);
+    // A new chain brings the first backup forward, as soon as it can continue one.
+    boolean awaitsChain = schedule.hasArchive() && getState().getArchive().getStartSequence() == 0;
+    editState()
+        .setSchedule(
+            schedule.toBuilder()
+                .setNextMillis(
+                    context.getWallClockMillis() + (awaitsChain ? MIN_INTERVAL_MILLIS : 0)));
   }
 
-  /** While it is true, the stored deployments must stay as they were at the cut. */
-  public boolean hasCut() {
-    return getState().getRunning().getCutCheckpoint() != 0;
+  /** While it is true, the stored deployments must stay as they were at a cut. */
+  public boolean needsDeployments() {
+    return getState().getRunning().getCutCheckpoint() != 0 || archive.needsDeployments();
+  }
+
+  /** Whether the archive still lacks the end of an empty partition's log. */
+  public boolean needsPartition(int partitionId) {
+    return archive.needsPartition(partitionId);
+  }
+
+  /** For what a standby would lack. */
+  public void requireNoSuccessor() throws RefusalException {
+    if (getState().getSuccessorClusterId() != 0) {
+      throw new RefusalException("the cluster's standby is promoted; send the request there");
+    }
   }
 
   public void onReport(GroupReport report) {
+    archive.onReport(report);
     if (run != null) {
       run.onReport(report);
     }
   }
 
   public void onTick(long tickMillis) {
+    archive.onTick(tickMillis);
     if (run != null) {
       run.onTick(tickMillis);
     } else if (getState().hasSchedule() && isDue(getState().getSchedule())) {
@@ -121,7 +165,11 @@ public final class BackupCoordinator {
     }
   }
 
-  public Optional<ControlOperation> describeOperation() {
+  public List<ControlOperation> describeOperations() {
+    return Stream.concat(describeBackup().stream(), archive.describeOperation().stream()).toList();
+  }
+
+  private Optional<ControlOperation> describeBackup() {
     return Optional.ofNullable(run)
         .map(current ->
             ControlOperation.newBuilder()
@@ -136,7 +184,8 @@ public final class BackupCoordinator {
   private boolean isDue(BackupSchedule schedule) {
     long remainingMillis = schedule.getNextMillis() - context.getWallClockMillis();
     return (remainingMillis <= 0 || remainingMillis > 2 * schedule.getIntervalMillis())
-        && !Restores.isInProgress(state.getHeader().getRestore());
+        && !Restores.isInProgress(state.getHeader().getRestore())
+        && (getState().getSuccessorClusterId() == 0 || !getState().getArchive().getHasBase());
   }
 
   private static void checkSettings(BackupSettings settings) throws RefusalException {
@@ -169,6 +218,7 @@ public final class BackupCoordinator {
   private void completeBackup(BackupManifest manifest) {
     LOG.info("Backup {} has completed", manifest.getId());
     editState().setRestorableMillis(manifest.getCutMillis());
+    archive.onBackupCompleted(manifest, getState().getRunning().getSettings().getLocation());
     endBackup(
         getState().getRunning().toBuilder()
             .setCutCheckpoint(manifest.getCheckpoint())
@@ -191,7 +241,7 @@ public final class BackupCoordinator {
   }
 
   private void endBackup(Backup backup) {
-    stop();
+    stopRun();
     List<Backup> ended =
         Stream.concat(Stream.of(backup), getState().getEndedList().stream())
             .limit(MAX_ENDED_COUNT)

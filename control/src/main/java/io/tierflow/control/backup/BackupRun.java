@@ -9,18 +9,13 @@ import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.Manifests;
 import io.tierflow.archive.schema.BackupManifest;
-import io.tierflow.archive.schema.DeploymentBatch;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.DeploymentReader;
-import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupReport;
 import io.tierflow.protocol.schema.BackupSettings;
-import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
-import io.tierflow.protocol.schema.MetadataOrBuilder;
-import io.tierflow.protocol.schema.Restore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -212,23 +207,21 @@ final class BackupRun {
 
   /** The cut holds all that was acknowledged before this call. */
   private void chooseCut() {
-    context.raiseCheckpoint().run();
-    MetadataOrBuilder header = state.getHeader();
     BackupManifest manifest =
-        BackupManifest.newBuilder()
+        context
+            .endCheckpoint()
             .setId(id.toString())
-            .setClusterId(header.getClusterId())
-            .setOriginClusterId(
-                header.getRestore().getPhase() == Restore.Phase.FINISHED
-                    ? header.getRestore().getOriginClusterId()
-                    : header.getClusterId())
-            .setCheckpoint(header.getCheckpoint() - 1)
-            .setCutMillis(context.getWallClockMillis())
-            .setFeatureLevel(header.getFeatureLevel())
-            .setHistorySettings(header.getHistory().getSettings().toBuilder().clearIndexNodeId())
+            .setArchiveSequence(
+                ArchiveCoordinator.findBaseSequence(
+                    state.getHeader().getBackups(), settings.getLocation()))
             .build();
     List<Integer> partitionIds = state.getLivePartitions().stream().map(Group::getGroupId).toList();
-    cut = new Cut(manifest, header.getDeploymentCount(), partitionIds, new TreeSet<>(partitionIds));
+    cut =
+        new Cut(
+            manifest,
+            state.getHeader().getDeploymentCount(),
+            partitionIds,
+            new TreeSet<>(partitionIds));
     editBackup().setCutCheckpoint(manifest.getCheckpoint());
   }
 
@@ -242,36 +235,18 @@ final class BackupRun {
       return;
     }
     archive.callUntilSuccess(
-        repository -> {
-          DeploymentBatch batch = readDeployments(reader, start, delivered.deploymentCount());
-          return repository
-              .getBackup(id)
-              .writeObject(
-                  "deployments-" + manifest.getCheckpoint() + "-" + start,
-                  batch,
-                  start,
-                  start + batch.getDeploymentsCount());
-        },
+        repository ->
+            repository
+                .getBackup(id)
+                .writeDeployments(
+                    "deployments-" + manifest.getCheckpoint() + "-" + start,
+                    reader,
+                    start,
+                    delivered.deploymentCount()),
         object -> {
           stalledMillis = 0;
           storeDeployments(delivered, manifest.toBuilder().addDeployments(object).build(), reader);
         });
-  }
-
-  /** Blocks. */
-  private static DeploymentBatch readDeployments(DeploymentReader reader, int first, int last)
-      throws IOException {
-    DeploymentBatch.Builder batch = DeploymentBatch.newBuilder();
-    long sizeBytes = 0;
-    for (int sequence = first; sequence <= last && sizeBytes < Limits.BATCH_BYTES; sequence++) {
-      Deployment deployment = reader.readDeployment(sequence);
-      if (deployment == null) {
-        throw new IOException("The control leader cannot read deployment " + sequence);
-      }
-      batch.addDeployments(deployment);
-      sizeBytes += deployment.getSerializedSize();
-    }
-    return batch.build();
   }
 
   /** Blocks. */

@@ -2,12 +2,19 @@ package io.tierflow.control.backup;
 
 import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.archive.ArchiveClient;
+import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.MetadataOrBuilder;
+import io.tierflow.protocol.schema.Restore;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -15,7 +22,8 @@ import java.util.function.Supplier;
  *
  * @param committedDeployments returns a reader for any thread
  * @param raiseCheckpoint changes {@code state}, so the next entry belongs to no earlier cut
- * @param proposeChanges proposes the changes of {@code state} at once
+ * @param proposeRewrites proposes the changes of {@code state} at once, and replaces stored
+ *     deployments
  */
 public record CoordinatorContext(
     ClusterState state,
@@ -23,13 +31,34 @@ public record CoordinatorContext(
     LeaderSession session,
     EventLoop loop,
     ArchiveAccess archives,
+    DeploymentRegistry deployments,
     Supplier<DeploymentReader> committedDeployments,
     Runnable raiseCheckpoint,
-    Runnable proposeChanges) {
+    Consumer<List<Deployment>> proposeRewrites) {
 
   /** One wrong clock does not count while the voters' clocks agree. */
   long getWallClockMillis() {
     return session.getAgreedWallClockMillis().orElse(loop.getWallClockMillis());
+  }
+
+  void proposeChanges() {
+    proposeRewrites.accept(List.of());
+  }
+
+  /** Raises the checkpoint, and describes the cut that this ends, without its objects. */
+  BackupManifest.Builder endCheckpoint() {
+    raiseCheckpoint.run();
+    MetadataOrBuilder header = state.getHeader();
+    return BackupManifest.newBuilder()
+        .setClusterId(header.getClusterId())
+        .setOriginClusterId(
+            header.getRestore().getPhase() == Restore.Phase.FINISHED
+                ? header.getRestore().getOriginClusterId()
+                : header.getClusterId())
+        .setCheckpoint(header.getCheckpoint() - 1)
+        .setCutMillis(getWallClockMillis())
+        .setFeatureLevel(header.getFeatureLevel())
+        .setHistorySettings(header.getHistory().getSettings().toBuilder().clearIndexNodeId());
   }
 
   ArchiveClient openArchive(String location) {

@@ -1,12 +1,13 @@
 package io.tierflow.control.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.archive.ArchiveClient;
-import io.tierflow.archive.BackupFiles;
 import io.tierflow.archive.BackupId;
+import io.tierflow.archive.DeploymentObject;
 import io.tierflow.archive.Manifests;
+import io.tierflow.archive.RestorePoint;
 import io.tierflow.archive.schema.BackupManifest;
-import io.tierflow.archive.schema.DeploymentBatch;
-import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.history.EventRetention;
 import io.tierflow.control.placement.RefusalException;
@@ -19,12 +20,14 @@ import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
-import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.protocol.schema.RestoreReport;
+import io.tierflow.protocol.schema.Standby;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class RestoreCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreCoordinator.class);
 
+  /** A planned switch stops the primary until the standby has caught up. */
+  private static final long MAX_PLANNED_LAG_MILLIS = 90_000;
+
   private final CoordinatorContext context;
   private final ClusterState state;
   private final DeploymentRegistry deployments;
@@ -42,10 +48,12 @@ public final class RestoreCoordinator {
   /** Set from the first call of the store until the end of the phase. */
   private @Nullable ArchiveClient archive;
 
-  public RestoreCoordinator(
-      CoordinatorContext context, DeploymentRegistry deployments, Runnable resetWatermark) {
+  private @Nullable DeploymentImport deploymentImport;
+  private @Nullable StandbyFollower follower;
+
+  public RestoreCoordinator(CoordinatorContext context, Runnable resetWatermark) {
     this.context = context;
-    this.deployments = deployments;
+    deployments = context.deployments();
     this.resetWatermark = resetWatermark;
     state = context.state();
     skipDefinitionKeys();
@@ -59,7 +67,9 @@ public final class RestoreCoordinator {
   public void requireNoRestore() throws RefusalException {
     if (isInProgress()) {
       throw new RefusalException(
-          "the cluster is being restored; it serves after 'tierflow restore finish'");
+          getRestore().hasStandby()
+              ? "the cluster is a standby; it serves after 'tierflow standby promote'"
+              : "the cluster is being restored; it serves after 'tierflow restore finish'");
     }
   }
 
@@ -68,6 +78,8 @@ public final class RestoreCoordinator {
     Restore current = getRestore();
     if (isInProgress()) {
       if (current.getLocation().equals(request.getLocation())
+          && current.getMaxCutMillis() == request.getMaxCutMillis()
+          && current.hasStandby() == request.getIsStandby()
           && List.of("", current.getBackupId()).contains(request.getBackupId())) {
         return;
       }
@@ -83,13 +95,51 @@ public final class RestoreCoordinator {
         || state.getHeader().getBackups().hasRunning()) {
       throw new RefusalException("a resize, a slot move or a backup is in progress; wait for it");
     }
-    Metadata.Builder header = state.editHeader();
-    header.setRestore(
+    Restore.Builder restore =
         Restore.newBuilder()
             .setId(state.getPendingIndex())
             .setPhase(Restore.Phase.OPENING)
             .setLocation(request.getLocation())
-            .setBackupId(request.getBackupId()));
+            .setBackupId(request.getBackupId());
+    state
+        .editHeader()
+        .setRestore(
+            request.getIsStandby()
+                ? restore.setStandby(Standby.getDefaultInstance())
+                : restore.setMaxCutMillis(request.getMaxCutMillis()));
+  }
+
+  /** A repeat replaces the condition that the promotion waits for. Nothing withdraws it. */
+  public void promoteStandby(Standby.Promotion promotion) throws RefusalException {
+    Restore restore = getRestore();
+    if (!restore.hasStandby() || restore.getPhase() == Restore.Phase.REFUSED) {
+      throw new RefusalException("the cluster is no standby");
+    }
+    if (promotion == Standby.Promotion.NONE || promotion == Standby.Promotion.UNRECOGNIZED) {
+      throw new RefusalException("the request names no known promotion");
+    }
+    if (restore.getPhase() == Restore.Phase.FINISHED) {
+      return;
+    }
+    Standby standby = restore.getStandby();
+    boolean isBehind =
+        standby.getLoadedMillis() == 0
+            || (promotion == Standby.Promotion.PLANNED
+                && context.getWallClockMillis() - standby.getLoadedMillis()
+                    > MAX_PLANNED_LAG_MILLIS);
+    if (isBehind
+        && promotion != Standby.Promotion.PRIMARY_STOPPED
+        && standby.getPromotion() == Standby.Promotion.NONE) {
+      throw new RefusalException(
+          "the primary would stop until the standby has caught up (%s); wait for that, or add --primary-stopped if it is down"
+              .formatted(describeProgress()));
+    }
+    state
+        .editHeader()
+        .getRestoreBuilder()
+        .getStandbyBuilder()
+        .setPromotion(promotion)
+        .clearRefusal();
   }
 
   /** A repeat has no effect. */
@@ -98,12 +148,20 @@ public final class RestoreCoordinator {
     if (restore.getPhase() == Restore.Phase.FINISHED) {
       return;
     }
+    if (restore.hasStandby()) {
+      requireNoRestore();
+    }
     if (restore.getPhase() != Restore.Phase.LOADED) {
       throw new RefusalException(
           isInProgress()
               ? "the restore has not loaded yet: " + describeProgress()
               : "no restore is in progress");
     }
+    beginServing();
+  }
+
+  private void beginServing() throws RefusalException {
+    Restore restore = getRestore();
     long nowMillis = context.session().getAgreedWallClockMillis().orElse(0);
     if (nowMillis < Keys.RESTORE_EPOCH_MILLIS || nowMillis > Keys.MAX_RESTORE_MILLIS) {
       throw new RefusalException(
@@ -123,14 +181,21 @@ public final class RestoreCoordinator {
     context.raiseCheckpoint().run();
   }
 
-  public void onTick() {
+  public void onTick(long tickMillis) {
     Restore restore = getRestore();
     if (restore.getPhase() == Restore.Phase.OPENING && archive == null) {
       openBackup(restore);
     } else if (restore.getPhase() == Restore.Phase.CHECKING) {
       advanceCheck();
     } else if (restore.getPhase() == Restore.Phase.LOADING) {
-      advanceLoad(restore);
+      advanceLoad(tickMillis);
+    }
+    if (getRestore().getPhase() == Restore.Phase.LOADED && restore.hasStandby()) {
+      try {
+        beginServing();
+      } catch (RefusalException refusal) {
+        LOG.debug("The promotion waits: {}", refusal.getReason());
+      }
     }
   }
 
@@ -138,6 +203,8 @@ public final class RestoreCoordinator {
     if (archive != null) {
       archive.close();
       archive = null;
+      deploymentImport = null;
+      follower = null;
     }
   }
 
@@ -146,7 +213,8 @@ public final class RestoreCoordinator {
         ? Optional.of(
             ControlOperation.newBuilder()
                 .setKind(ControlOperation.Kind.RESTORE)
-                .setDescription("restore: " + describeProgress())
+                .setDescription(
+                    (getRestore().hasStandby() ? "standby: " : "restore: ") + describeProgress())
                 .build())
         : Optional.empty();
   }
@@ -155,25 +223,31 @@ public final class RestoreCoordinator {
     archive = context.openArchive(restore.getLocation());
     archive.callOnce(
         repository -> {
-          BackupFiles files = repository.selectBackup(restore.getBackupId());
-          BackupManifest manifest = files.readManifest();
-          for (StoredObject object : manifest.getDeploymentsList()) {
-            files.verifyObject(object);
+          RestorePoint point =
+              restore.hasStandby()
+                  ? repository.selectStandbyPoint(restore.getBackupId())
+                  : repository.selectPoint(restore.getBackupId(), restore.getMaxCutMillis());
+          for (DeploymentObject deployment :
+              repository.listDeployments(point.copyTo(restore.toBuilder()).build(), 0)) {
+            deployment.files().verifyObject(deployment.object());
           }
-          return manifest;
+          return point;
         },
-        manifest ->
-            findObstacle(manifest).ifPresentOrElse(this::refuseRestore, () -> beginCheck(manifest)),
+        point ->
+            findObstacle(point)
+                .ifPresentOrElse(
+                    this::refuseRestore, () -> point.copyTo(enterPhase(Restore.Phase.CHECKING))),
         this::refuseRestore);
   }
 
-  private Optional<String> findObstacle(BackupManifest manifest) {
-    if (manifest.getFeatureLevel() > state.getHeader().getFeatureLevel()) {
+  private Optional<String> findObstacle(RestorePoint point) {
+    BackupManifest manifest = point.base();
+    if (point.getCut().getFeatureLevel() > state.getHeader().getFeatureLevel()) {
       return Optional.of(
           "backup %s has feature level %d, and the cluster only %d; it needs a later release"
               .formatted(
                   manifest.getId(),
-                  manifest.getFeatureLevel(),
+                  point.getCut().getFeatureLevel(),
                   state.getHeader().getFeatureLevel()));
     }
     long stateBytes = Manifests.sumStateBytes(manifest);
@@ -195,16 +269,6 @@ public final class RestoreCoordinator {
     return Optional.empty();
   }
 
-  private void beginCheck(BackupManifest manifest) {
-    enterPhase(Restore.Phase.CHECKING)
-        .setBackupId(manifest.getId())
-        .setCheckpoint(manifest.getCheckpoint())
-        .setCutMillis(manifest.getCutMillis())
-        .setDeploymentCount(Manifests.countDeployments(manifest))
-        .setOriginClusterId(manifest.getOriginClusterId())
-        .setHistorySettings(manifest.getHistorySettings());
-  }
-
   private void advanceCheck() {
     Optional<String> failure = findFailure();
     if (failure.isPresent()) {
@@ -216,38 +280,37 @@ public final class RestoreCoordinator {
     }
   }
 
-  private void advanceLoad(Restore restore) {
-    if (deployments.getEntryCount() < restore.getDeploymentCount()) {
-      if (archive == null) {
-        ArchiveClient client = context.openArchive(restore.getLocation());
-        archive = client;
-        client.callUntilSuccess(
-            repository -> repository.getBackup(restore.getBackupId()).readManifest(),
-            manifest -> importDeployments(client, manifest));
-      }
-    } else if (streamReports().allMatch(RestoreReport::getIsLoaded)) {
+  private void advanceLoad(long tickMillis) {
+    if (archive == null) {
+      archive = context.openArchive(getRestore().getLocation());
+      deploymentImport = new DeploymentImport(context, archive);
+      follower =
+          getRestore().hasStandby() ? new StandbyFollower(context, archive, this::stop) : null;
+    }
+    requireNonNull(deploymentImport).advanceImport(getRestore());
+    RestoreReport slowest = findSlowestReport();
+    if (follower != null) {
+      follower.onTick(tickMillis, slowest);
+    }
+    Restore restore = getRestore();
+    if ((follower == null || restore.getStandby().getIsFinal())
+        && deployments.getEntryCount() == restore.getDeploymentCount()
+        && slowest.getHasBase()
+        && slowest.getSequence() == restore.getLastSequence()) {
       enterPhase(Restore.Phase.LOADED);
     }
   }
 
-  /** Each object is one entry of the log, and the next is read after its commit. */
-  private void importDeployments(ArchiveClient client, BackupManifest manifest) {
-    manifest.getDeploymentsList().stream()
-        .filter(
-            object -> object.getStart() == deployments.getEntryCount() + 1 && !client.isClosed())
-        .findFirst()
-        .ifPresent(object ->
-            client.callUntilSuccess(
-                repository ->
-                    repository
-                        .getBackup(manifest.getId())
-                        .readObject(object, DeploymentBatch.parser()),
-                batch -> {
-                  batch.getDeploymentsList().forEach(deployments::importEntry);
-                  state.editHeader().setDeploymentCount(deployments.getEntryCount());
-                  context.proposeChanges().run();
-                  context.session().confirmLeadership(() -> importDeployments(client, manifest));
-                }));
+  private RestoreReport findSlowestReport() {
+    return streamReports()
+        .map(report ->
+            report.getRestoreId() == 0 || report.getBaseNumber() == getRestore().getBaseNumber()
+                ? report
+                : report.toBuilder().clearHasBase().clearSequence().build())
+        .min(
+            Comparator.comparing(RestoreReport::getHasBase)
+                .thenComparingLong(RestoreReport::getSequence))
+        .orElseThrow();
   }
 
   private void refuseRestore(String reason) {
@@ -274,18 +337,37 @@ public final class RestoreCoordinator {
                 streamReports().mapToLong(RestoreReport::getTotalBytes).sum() / 1_000_000);
     long installedCount =
         state.getLivePartitions().stream().mapToLong(Group::getDeploymentSequence).min().orElse(0);
+    RestoreReport slowest = findSlowestReport();
+    String records =
+        restore.getLastSequence() == 0
+            ? ""
+            : " and %d of %d records of the archive"
+                .formatted(
+                    Math.max(0, slowest.getSequence() + 1 - restore.getFirstSequence()),
+                    restore.getLastSequence() + 1 - restore.getFirstSequence());
     String step =
         switch (restore.getPhase()) {
           case OPENING -> "opening " + restore.getLocation();
-          case CHECKING -> bytes + " verified";
-          case LOADING ->
-              installedCount < restore.getDeploymentCount()
-                  ? "%d of %d deployments installed"
-                      .formatted(installedCount, restore.getDeploymentCount())
-                  : bytes + " loaded";
-          default -> "loaded, waiting for 'tierflow restore finish'";
+          case CHECKING -> bytes + records + " verified";
+          case LOADING -> {
+            if (installedCount < restore.getDeploymentCount()) {
+              yield "%d of %d deployments installed"
+                  .formatted(installedCount, restore.getDeploymentCount());
+            }
+            long loadedMillis = restore.getStandby().getLoadedMillis();
+            yield loadedMillis == 0
+                ? bytes + records + " loaded"
+                : "has the primary's state of " + Instant.ofEpochMilli(loadedMillis);
+          }
+          default ->
+              restore.hasStandby()
+                  ? "waiting until the control group's clocks agree"
+                  : "loaded, waiting for 'tierflow restore finish'";
         };
-    return step + findFailure().map(failure -> "; " + failure).orElse("");
+    return Stream.of(
+            step, follower == null ? "" : follower.describeWait(), findFailure().orElse(""))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private Optional<String> findFailure() {

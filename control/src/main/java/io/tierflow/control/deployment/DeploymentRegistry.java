@@ -30,7 +30,9 @@ public final class DeploymentRegistry {
   private final DeletedResources deletedResources = new DeletedResources();
   private final DefinitionCatalog catalog = new DefinitionCatalog();
   private final List<Deployment> unstoredEntries = new ArrayList<>();
+  private final List<Deployment> summaries = new ArrayList<>();
   private long lastKey;
+  private long lastRemovalSequence;
   private long lastDeletionSequence;
 
   public DeploymentRegistry(List<Deployment> storedSummaries) {
@@ -44,6 +46,17 @@ public final class DeploymentRegistry {
   /** An answer that depends on deletions holds once the partitions have installed this entry. */
   public long getLastDeletionSequence() {
     return lastDeletionSequence;
+  }
+
+  /** Returns the last reclamation that removes contents, or 0. */
+  public long getLastRemovalSequence() {
+    return lastRemovalSequence;
+  }
+
+  /** Whether {@code otherSummaries} begin with the summaries of all entries. */
+  public boolean isPrefixOf(List<Deployment> otherSummaries) {
+    return otherSummaries.size() >= summaries.size()
+        && otherSummaries.subList(0, summaries.size()).equals(summaries);
   }
 
   /** Returns the entries, with contents, that were added since the last call. */
@@ -84,15 +97,15 @@ public final class DeploymentRegistry {
     if (!request.getKeepsUnchangedVersions() || request.getBindsResources()) {
       return addVersions(request);
     }
-    List<Resource> summaries = Deployments.createSummary(request).getResourcesList();
+    List<Resource> resources = Deployments.createSummary(request).getResourcesList();
     Deployment.Builder changed = Deployment.newBuilder();
-    for (int index = 0; index < summaries.size(); index++) {
-      if (findUnchanged(summaries.get(index)) == null) {
+    for (int index = 0; index < resources.size(); index++) {
+      if (findUnchanged(resources.get(index)) == null) {
         changed.addResources(request.getResources(index));
       }
     }
     Deployment.Builder result = addVersions(changed.build()).toBuilder().clearResources();
-    summaries.forEach(
+    resources.forEach(
         summary -> result.addResources(requireNonNull(findUnchanged(summary)).getResource()));
     return createResponse(result.build());
   }
@@ -238,6 +251,10 @@ public final class DeploymentRegistry {
   }
 
   private void indexEntry(Deployment summary) {
+    summaries.add(summary);
+    if (summary.getReclamation().getRemovedCount() > 0) {
+      lastRemovalSequence = summary.getSequence();
+    }
     catalog.addEntry(summary);
     quota.addDeployment(summary);
     if (summary.hasDeletion()) {

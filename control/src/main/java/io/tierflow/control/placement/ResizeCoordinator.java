@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,17 @@ public final class ResizeCoordinator {
   private final ClusterState state;
   private final ClusterStatistics statistics;
   private final SlotMover mover;
+  private IntPredicate isRetirementHeld = _ -> false;
 
   public ResizeCoordinator(SlotMover mover) {
     this.mover = mover;
     state = mover.state;
     statistics = mover.statistics;
+  }
+
+  /** An empty partition is not retired while its id satisfies {@code condition}. */
+  public void holdRetirementsWhile(IntPredicate condition) {
+    isRetirementHeld = condition;
   }
 
   /** Changes nothing. */
@@ -384,7 +391,9 @@ public final class ResizeCoordinator {
     boolean allRetired = true;
     for (int partitionId : partitionIds) {
       Group group = state.getGroup(partitionId);
-      if (state.getSlotCount(partitionId) > 0 || busyIds.contains(partitionId)) {
+      if (state.getSlotCount(partitionId) > 0
+          || busyIds.contains(partitionId)
+          || (!group.getRetired() && isRetirementHeld.test(partitionId))) {
         allRetired = false;
       } else if (!group.getRetired()) {
         state.putGroup(group.toBuilder().setRetired(true).build());

@@ -14,7 +14,6 @@ import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.Limits;
-import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.AttemptTiming;
 import io.tierflow.protocol.schema.Group;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class RequestRouter {
   private final CoreContext context;
   private final long startNanos;
   private final Consumer<PartitionChannel> linkListener;
-  private boolean isRestoring;
+  private @Nullable CallResult clusterRefusal;
   private BitSet droppedGroupIds = new BitSet();
   private final RoutingTable routingTable = new RoutingTable();
   private final Map<Integer, PartitionChannel> channels = new TreeMap<>();
@@ -124,9 +124,9 @@ public final class RequestRouter {
     if (call.sizeBytes < LargeCallQueue.MIN_CALL_BYTES) {
       largeCalls.recordSmallCall(call.submittedNanos);
     }
-    if (isRestoring || isJoinOverdue()) {
+    if (clusterRefusal != null || isJoinOverdue()) {
       context.unavailableCallCount++;
-      CallResult refusal = isRestoring ? RoutingFailures.RESTORING : NOT_JOINED;
+      CallResult refusal = Objects.requireNonNullElse(clusterRefusal, NOT_JOINED);
       context.deferCallback(() -> callback.accept(refusal));
     } else if (call.channel.link.isUnreachable()) {
       context.unavailableCallCount++;
@@ -223,7 +223,7 @@ public final class RequestRouter {
   public void mergeMetadata(Metadata metadata) {
     boolean hasChanged = routingTable.mergeMetadata(metadata);
     droppedGroupIds = DroppedGroups.findIds(metadata);
-    isRestoring = Restores.isPausing(metadata.getRestore());
+    clusterRefusal = RoutingFailures.findClusterRefusal(metadata);
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() != RoutingTable.UNKNOWN_PARTITION) {
         mergeGroup(group);

@@ -2,6 +2,9 @@ package io.tierflow.gateway.routing;
 
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.Restores;
+import io.tierflow.protocol.schema.Metadata;
+import org.jspecify.annotations.Nullable;
 
 /** The results of calls that no partition has answered. */
 public final class RoutingFailures {
@@ -38,12 +41,28 @@ public final class RoutingFailures {
           Outcome.UNAVAILABLE,
           "The cluster is being restored, and serves after 'tierflow restore finish'");
 
+  static final CallResult STANDBY =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "The cluster is a standby, and serves after 'tierflow standby promote'");
+  static final CallResult FENCED =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "The cluster's standby is promoted. The request was not applied; send it to the standby");
   static final CallResult UNREACHABLE =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
           "This node cannot reach the replicas for this request. It was not applied; try another node");
 
   private RoutingFailures() {}
+
+  /** Returns the result of every call while the cluster serves none, or else null. */
+  static @Nullable CallResult findClusterRefusal(Metadata metadata) {
+    if (Restores.isPausing(metadata.getRestore())) {
+      return metadata.getRestore().hasStandby() ? STANDBY : RESTORING;
+    }
+    return metadata.getBackups().getSuccessorClusterId() == 0 ? null : FENCED;
+  }
 
   /** Returns the result of a call that has timed out and may have been applied. */
   static CallResult createUnknownOutcome(Call call) {

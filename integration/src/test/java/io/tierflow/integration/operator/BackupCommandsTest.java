@@ -155,13 +155,13 @@ class BackupCommandsTest {
     return parseJson(requireSuccess(runOn(cluster, "backup", "status", "--json"))).at("/backups/0");
   }
 
-  private static CommandResult runOn(TestCluster cluster, String... arguments) {
+  static CommandResult runOn(TestCluster cluster, String... arguments) {
     return runCommand(
         Stream.concat(Stream.of(arguments), Stream.of("--address=" + cluster.getAddressList()))
             .toArray(String[]::new));
   }
 
-  private static String requireSuccess(CommandResult result) {
+  static String requireSuccess(CommandResult result) {
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
     return result.output();
   }

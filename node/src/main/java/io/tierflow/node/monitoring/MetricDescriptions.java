@@ -70,7 +70,11 @@ final class MetricDescriptions implements MeterFilter {
           entry("ready", "1 if /health/ready answers 200"),
           entry(
               "backup.restorable.timestamp.seconds",
-              "Unix time of the state in the newest completed backup, or 0"),
+              "Unix time of the newest restorable point, in a backup or the log archive, or 0"),
+          entry("archive.interval.seconds", "Interval of the log archive's points, or 0"),
+          entry(
+              "standby.state.timestamp.seconds",
+              "Unix time of the primary's state that a standby has; 0 while it loads a backup; -1 on other clusters"),
           entry("backup.interval.seconds", "Interval of the backup schedule, or 0"),
           entry("backup.failed", "1 if the last backup that has ended has failed"),
           entry("resize.planned.slots", "Slots that the running resize moves in all"),

@@ -11,9 +11,12 @@ import io.tierflow.control.state.Zones;
 import io.tierflow.engine.api.BacklogEstimate;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.Restores;
+import io.tierflow.protocol.schema.BackupState;
 import io.tierflow.protocol.schema.EventConsumerRecord;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Restore;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,19 +56,7 @@ final class SampledMetrics {
                 .flatMap(List::stream)
                 .distinct()
                 .count());
-    addGauge(
-        "backup.restorable.timestamp.seconds",
-        node -> node.metadata().getBackups().getRestorableMillis() / 1e3);
-    addGauge(
-        "backup.interval.seconds",
-        node -> node.metadata().getBackups().getSchedule().getIntervalMillis() / 1e3);
-    addGauge(
-        "backup.failed",
-        node ->
-            node.metadata().getBackups().getEndedList().stream()
-                .limit(1)
-                .filter(backup -> !backup.getFailure().isEmpty())
-                .count());
+    addBackupGauges();
     addGauge("workers", node -> node.gateway().workerCount());
     addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
     addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());
@@ -158,6 +149,38 @@ final class SampledMetrics {
   private void addGatewayCounter(String name, ToDoubleFunction<GatewayStats> value) {
     FunctionCounter.builder("tierflow." + name, this, _ -> value.applyAsDouble(sample.gateway()))
         .register(registry);
+  }
+
+  private void addBackupGauges() {
+    addGauge(
+        "backup.restorable.timestamp.seconds",
+        node -> node.metadata().getBackups().getRestorableMillis() / 1e3);
+    addGauge(
+        "backup.interval.seconds",
+        node -> node.metadata().getBackups().getSchedule().getIntervalMillis() / 1e3);
+    addGauge(
+        "archive.interval.seconds",
+        node -> {
+          BackupState backups = node.metadata().getBackups();
+          return backups.hasArchive()
+              ? backups.getSchedule().getArchive().getIntervalMillis() / 1e3
+              : 0;
+        });
+    addGauge(
+        "standby.state.timestamp.seconds",
+        node -> {
+          Restore restore = node.metadata().getRestore();
+          return restore.hasStandby() && Restores.isInProgress(restore)
+              ? restore.getStandby().getLoadedMillis() / 1e3
+              : -1;
+        });
+    addGauge(
+        "backup.failed",
+        node ->
+            node.metadata().getBackups().getEndedList().stream()
+                .limit(1)
+                .filter(backup -> !backup.getFailure().isEmpty())
+                .count());
   }
 
   private void addGauge(String name, ToDoubleFunction<NodeSample> value) {

@@ -38,7 +38,7 @@ final class BackupAttempt {
     ObjectWriter writer =
         new ObjectWriter(
             archive,
-            backupId,
+            repository -> repository.getBackup(backupId),
             "partition-" + state.getPartitionId() + "/" + HexFormat.of().toHexDigits(attemptId));
     log = new LogUpload(state, writer);
     base =

@@ -106,11 +106,9 @@ final class LogUpload {
   }
 
   private void collectMutations(MutationBatch entry) {
-    for (Mutation mutation : entry.getMutationsList().reversed()) {
-      if (mutation.getKey().equals(PartitionCounters.STORAGE_KEY)) {
-        recordHeader(Records.parseRecord(PartitionHeader.parser(), mutation.getValue()));
-        break;
-      }
+    PartitionHeader next = PartitionCounters.findHeader(entry.getMutationsList());
+    if (next != null) {
+      recordHeader(next);
     }
     for (Mutation mutation : entry.getMutationsList()) {
       if (StorageKeys.getSlotOrNamespace(mutation.getKey()) < Slots.COUNT) {

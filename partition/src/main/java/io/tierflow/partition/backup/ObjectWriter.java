@@ -1,26 +1,29 @@
 package io.tierflow.partition.backup;
 
 import io.tierflow.archive.ArchiveClient;
-import io.tierflow.archive.BackupId;
+import io.tierflow.archive.BackupRepository;
+import io.tierflow.archive.DataFiles;
 import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.MutationBatch;
 import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Stores the objects of one attempt under consecutive names. */
 final class ObjectWriter {
   private final ArchiveClient archive;
-  private final BackupId backupId;
+  private final Function<BackupRepository, DataFiles> files;
   private final String namePrefix;
   private int objectCount;
 
-  ObjectWriter(ArchiveClient archive, BackupId backupId, String namePrefix) {
+  ObjectWriter(
+      ArchiveClient archive, Function<BackupRepository, DataFiles> files, String namePrefix) {
     this.archive = archive;
-    this.backupId = backupId;
+    this.files = files;
     this.namePrefix = namePrefix;
   }
 
@@ -42,8 +45,8 @@ final class ObjectWriter {
                           : Stream.of(mutation.getKey()))
                   .mapToInt(StorageKeys::getSlotOrNamespace)
                   .summaryStatistics();
-          return repository
-              .getBackup(backupId)
+          return files
+              .apply(repository)
               .writeObject(name, batch, slots.getMin(), slots.getMax() + 1);
         },
         onStored);

@@ -63,7 +63,7 @@ public final class RestoreTarget {
       loader.start();
     }
     loader.advanceLoad(restore);
-    if (restore.getPhase() == Restore.Phase.FINISHED && loader.isLoaded()) {
+    if (restore.getPhase() == Restore.Phase.FINISHED && loader.isLoaded(restore)) {
       finishRestore(restore, loader.getOrigins());
     }
   }

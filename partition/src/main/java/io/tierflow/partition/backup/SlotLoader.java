@@ -7,7 +7,6 @@ import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.RestorePlan;
 import io.tierflow.archive.schema.RestoreRecord;
 import io.tierflow.archive.schema.SlotOrigin;
-import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.partition.commit.SlotDirectory;
@@ -26,61 +25,63 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the objects of a partition's {@link RestorePlan}, and later copies them into its log.
+ * Verifies the objects of a partition's {@link RestorePlan}s, and later copies them into its log.
  * Each entry holds the position after it, so a new leader continues there.
  */
 final class SlotLoader {
   static final ByteString STORAGE_KEY =
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("r"));
 
-  private record UnappliedEntry(long index, ByteBudget.Reservation reservation) {}
+  private static final SlotRange ALL_SLOTS = Slots.createRange(0, Slots.COUNT);
+
+  private record UnappliedEntry(
+      long index, RestoreRecord position, ByteBudget.@Nullable Reservation reservation) {}
 
   private static final class Download {
+    final RestoreRecord position;
     ByteBudget.@Nullable Reservation reservation;
-    MutationBatch.@Nullable Builder batch;
+    @Nullable ByteString entry;
+
+    Download(RestoreRecord position) {
+      this.position = position;
+    }
   }
 
   private final PartitionState state;
   private final long restoreId;
-  private final String backupId;
   private final List<SlotRange> slots;
   private final Runnable onProgress;
-  private final ArchiveClient archive;
   private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
 
-  /** For the steps from the record's next one on. */
+  /** For the steps after the proposed position. */
   private final ArrayDeque<Download> downloads = new ArrayDeque<>();
 
   /** As of the last proposal. Null until it is read from the store. */
-  private @Nullable RestoreRecord record;
+  private @Nullable RestoreRecord proposed;
 
-  private @Nullable RestorePlan plan;
-  private boolean isLoading;
-  private int verifiedStepCount;
-  private int requestedCheckCount;
-  private boolean isReadingPlan;
+  private RestoreRecord applied = RestoreRecord.getDefaultInstance();
   private boolean hasOwnRecords;
-  private String checkFailure = "";
+  private @Nullable RestoreCheck check;
+
+  /** Both are set during the load of one backup and its records. */
+  private @Nullable ArchiveClient archive;
+
+  private @Nullable StepQueue steps;
 
   SlotLoader(PartitionState state, Restore restore, List<SlotRange> slots, Runnable onProgress) {
     this.state = state;
     this.slots = slots;
     this.onProgress = onProgress;
     restoreId = restore.getId();
-    backupId = restore.getBackupId();
-    archive =
-        state.environment.archives.openClient(
-            state.environment.context.loop(), restore.getLocation());
   }
 
   /** The partition has stopped serving, so what the store then holds is final. */
   void start() {
     KeyValueReader store = state.session.getStore();
-    KeyRange allSlots = SlotDirectory.getKeyRange(Slots.createRange(0, Slots.COUNT));
+    KeyRange allSlots = SlotDirectory.getKeyRange(ALL_SLOTS);
     state.pipeline.runAfterApply(() ->
         state.runInBackground(
             () ->
@@ -88,7 +89,8 @@ final class SlotLoader {
                     Objects.requireNonNullElse(store.get(STORAGE_KEY), ByteString.EMPTY),
                     store.scan(List.of(allSlots), 1, 1).getFirst()),
             stored -> {
-              record = Records.parseRecord(RestoreRecord.parser(), stored.getKey());
+              applied = Records.parseRecord(RestoreRecord.parser(), stored.getKey());
+              proposed = applied;
               hasOwnRecords = stored.getKey().isEmpty() && !stored.getValue().isEmpty();
             }));
   }
@@ -96,104 +98,101 @@ final class SlotLoader {
   void advanceLoad(Restore restore) {
     while (!unappliedEntries.isEmpty()
         && unappliedEntries.getFirst().index() <= state.session.getAppliedIndex()) {
-      unappliedEntries.removeFirst().reservation().close();
+      UnappliedEntry entry = unappliedEntries.removeFirst();
+      applied = entry.position();
+      releaseReservation(entry.reservation());
       onProgress.run();
     }
-    isLoading = restore.getPhase() != Restore.Phase.CHECKING;
-    if (record == null || record.getIsLoaded() || isReadingPlan || !findCheckFailure().isEmpty()) {
+    // A later base in the log means that the metadata is stale.
+    if (proposed == null || proposed.getBaseNumber() > restore.getBaseNumber()) {
       return;
     }
-    if (plan == null) {
-      isReadingPlan = true;
-      callArchive(
-          repository -> RestorePlan.create(repository.getBackup(backupId).readManifest(), slots),
-          created -> {
-            plan = created;
-            isReadingPlan = false;
-            onProgress.run();
-          });
-    } else if (!isLoading) {
-      verifySteps(plan);
+    if (restore.getPhase() == Restore.Phase.CHECKING) {
+      if (check == null) {
+        check = new RestoreCheck(openArchive(restore), restore, slots, onProgress);
+        check.verifySteps();
+      }
     } else if (state.counters.deploymentSequence >= restore.getDeploymentCount()
         && state.session.isAcceptingProposals()) {
       // An installation could remove a definition that the plan holds for the sake of an instance.
-      loadSteps(plan, record.getNextStep());
+      if (steps == null || proposed.getBaseNumber() < restore.getBaseNumber()) {
+        beginLoad(restore);
+      }
+      loadSteps(restore.getLastSequence());
     }
   }
 
-  /** Whether the store holds all records. */
-  boolean isLoaded() {
-    return record != null && record.getIsLoaded() && unappliedEntries.isEmpty();
+  /** Whether the store holds all records of the point that {@code restore} names. */
+  boolean isLoaded(Restore restore) {
+    return applied.getIsLoaded()
+        && applied.getBaseNumber() == restore.getBaseNumber()
+        && applied.getSequence() == restore.getLastSequence();
   }
 
   /** Requires {@link #isLoaded}. */
   List<SlotOrigin> getOrigins() {
-    return requireNonNull(record).getOriginsList();
+    return applied.getOriginsList();
   }
 
   RestoreReport createReport() {
-    RestoreReport.Builder report =
-        RestoreReport.newBuilder().setRestoreId(restoreId).setIsLoaded(isLoaded());
-    if (plan != null && record != null) {
-      report
-          .setIsChecked(verifiedStepCount == plan.steps().size())
-          .setDoneBytes(plan.sumSizeBytes(isLoading ? record.getNextStep() : verifiedStepCount))
-          .setTotalBytes(plan.sumSizeBytes(plan.steps().size()));
+    RestoreReport.Builder report = RestoreReport.newBuilder().setRestoreId(restoreId);
+    if (state.environment.metadata.getRestore().getPhase() == Restore.Phase.CHECKING) {
+      if (hasOwnRecords) {
+        report.setFailure(Restores.NOT_EMPTY_REASON);
+      } else if (check != null) {
+        check.describeProgress(report);
+      }
+      return report.build();
     }
-    if (!isLoading) {
-      return report.setFailure(findCheckFailure()).build();
+    if (steps != null) {
+      steps.describeProgress(applied, report);
+    }
+    if (state.environment.hasNearlyFullDisk(state.getPartitionId())) {
+      report.setFailure("the disk of a replica is nearly full");
+    } else if (archive != null) {
+      report.setFailure(archive.getFailure());
     }
     return report
-        .setFailure(
-            state.environment.hasNearlyFullDisk(state.getPartitionId())
-                ? "the disk of a replica is nearly full"
-                : archive.getFailure())
+        .setBaseNumber(applied.getBaseNumber())
+        .setHasBase(applied.getIsLoaded() || applied.getSequence() > 0)
+        .setSequence(Math.max(0, applied.getSequence() - (applied.getIsLoaded() ? 0 : 1)))
+        .setCutMillis(applied.getCutMillis())
         .build();
   }
 
   void close() {
-    archive.close();
-    downloads.reversed().forEach(download -> requireNonNull(download.reservation).close());
-    unappliedEntries.forEach(entry -> entry.reservation().close());
+    stopCalls();
+    unappliedEntries.forEach(entry -> releaseReservation(entry.reservation()));
   }
 
-  /** Once the control leader has begun to load, nothing refuses the restore. */
-  private String findCheckFailure() {
-    if (isLoading) {
-      return "";
+  private void stopCalls() {
+    if (check != null) {
+      check.close();
     }
-    return hasOwnRecords ? Restores.NOT_EMPTY_REASON : checkFailure;
-  }
-
-  private void verifySteps(RestorePlan current) {
-    while (requestedCheckCount < current.steps().size()
-        && requestedCheckCount - verifiedStepCount < ArchiveClient.MAX_CONCURRENT_CALL_COUNT) {
-      StoredObject object = current.steps().get(requestedCheckCount++).object();
-      callArchive(
-          ArchiveClient.toCall(repository -> repository.getBackup(backupId).verifyObject(object)),
-          _ -> {
-            if (++verifiedStepCount == current.steps().size()) {
-              onProgress.run();
-            }
-          });
+    if (archive != null) {
+      archive.close();
+    }
+    while (!downloads.isEmpty()) {
+      releaseReservation(downloads.removeLast().reservation);
     }
   }
 
-  /** A failure ends the check, and is retried during the load. */
-  private <T> void callArchive(ArchiveClient.Call<T> call, Consumer<T> onSuccess) {
-    Consumer<T> continuation = onSuccess.andThen(_ -> continueLoad());
-    if (isLoading) {
-      archive.callUntilSuccess(call, continuation);
-      return;
+  private ArchiveClient openArchive(Restore restore) {
+    return state.environment.archives.openClient(
+        state.environment.context.loop(), restore.getLocation());
+  }
+
+  private void beginLoad(Restore restore) {
+    stopCalls();
+    if (requireNonNull(proposed).getBaseNumber() < restore.getBaseNumber()) {
+      RestoreRecord start =
+          RestoreRecord.newBuilder().setBaseNumber(restore.getBaseNumber()).build();
+      MutationBatch.Builder deletion =
+          MutationBatch.newBuilder().addMutations(SlotDirectory.createDeletion(ALL_SLOTS));
+      proposeEntry(serializeEntry(deletion, start), start, null);
     }
-    archive.callOnce(
-        call,
-        continuation,
-        failure -> {
-          checkFailure = failure;
-          isReadingPlan = false;
-          onProgress.run();
-        });
+    archive = openArchive(restore);
+    steps = new StepQueue(archive, restore, slots, requireNonNull(proposed), this::continueLoad);
   }
 
   private void continueLoad() {
@@ -203,56 +202,66 @@ final class SlotLoader {
     }
   }
 
-  /** Reads ahead, and proposes in the order of the plan. The last entry has only the record. */
-  private void loadSteps(RestorePlan current, int firstIndex) {
-    int stepCount = current.steps().size();
-    int nextIndex = firstIndex;
-    while (!downloads.isEmpty() && downloads.getFirst().batch != null) {
-      Download download = downloads.removeFirst();
-      proposeEntry(
-          requireNonNull(download.batch),
-          RestoreRecord.newBuilder().setNextStep(++nextIndex).build(),
-          requireNonNull(download.reservation));
-    }
-    if (nextIndex == stepCount) {
-      proposeEntry(
-          MutationBatch.newBuilder(),
-          RestoreRecord.newBuilder()
-              .setNextStep(stepCount)
-              .setIsLoaded(true)
-              .addAllOrigins(current.origins())
-              .build(),
-          state.environment.archiveBudget.reserveBytes(0, () -> {}));
-    }
-    while (nextIndex + downloads.size() < stepCount
-        && downloads.size() < ArchiveClient.MAX_CONCURRENT_CALL_COUNT
-        && !state.environment.hasNearlyFullDisk(state.getPartitionId())) {
-      startDownload(current.steps().get(nextIndex + downloads.size()));
+  /** Reads ahead, and proposes in the order of the plans. */
+  private void loadSteps(long lastSequence) {
+    while (true) {
+      while (!downloads.isEmpty() && downloads.getFirst().entry != null) {
+        Download download = downloads.removeFirst();
+        proposeEntry(requireNonNull(download.entry), download.position, download.reservation);
+      }
+      if (downloads.size() >= ArchiveClient.MAX_CONCURRENT_CALL_COUNT
+          || state.environment.hasNearlyFullDisk(state.getPartitionId())) {
+        return;
+      }
+      StepQueue.Item item = requireNonNull(steps).pollItem(lastSequence);
+      if (item == null) {
+        return;
+      }
+      startDownload(requireNonNull(archive), requireNonNull(steps), item);
     }
   }
 
   /** The budget is granted in order, so the first download never waits for a later one. */
-  private void startDownload(RestorePlan.Step step) {
-    Download download = new Download();
+  private void startDownload(ArchiveClient client, StepQueue queue, StepQueue.Item item) {
+    Download download = new Download(item.position());
     downloads.add(download);
+    RestorePlan.Step step = item.step();
+    if (step == null) {
+      download.entry = serializeEntry(MutationBatch.newBuilder(), item.position());
+      return;
+    }
     download.reservation =
         state.environment.archiveBudget.reserveBytes(
             step.object().getContentBytes(),
             () ->
-                archive.callUntilSuccess(
-                    repository -> step.readMutations(repository.getBackup(backupId)),
-                    batch -> {
-                      download.batch = batch;
+                client.callUntilSuccess(
+                    repository ->
+                        serializeEntry(
+                            step.readMutations(queue.getFiles(repository, item)), item.position()),
+                    entry -> {
+                      download.entry = entry;
                       continueLoad();
                     }));
   }
 
   /** The values have their stored form, so the entry bypasses the pipeline's compression. */
   private void proposeEntry(
-      MutationBatch.Builder batch, RestoreRecord next, ByteBudget.Reservation reservation) {
-    record = next;
-    batch.addMutations(Mutation.newBuilder().setKey(STORAGE_KEY).setValue(next.toByteString()));
+      ByteString entry, RestoreRecord position, ByteBudget.@Nullable Reservation reservation) {
+    proposed = position;
     unappliedEntries.add(
-        new UnappliedEntry(state.session.proposeEntry(batch.build()), reservation));
+        new UnappliedEntry(state.session.proposeSerializedEntry(entry), position, reservation));
+  }
+
+  private static ByteString serializeEntry(MutationBatch.Builder batch, RestoreRecord position) {
+    return batch
+        .addMutations(Mutation.newBuilder().setKey(STORAGE_KEY).setValue(position.toByteString()))
+        .build()
+        .toByteString();
+  }
+
+  private static void releaseReservation(ByteBudget.@Nullable Reservation reservation) {
+    if (reservation != null) {
+      reservation.close();
+    }
   }
 }

@@ -68,6 +68,8 @@ public final class PartitionState {
     counters.referenceScanId = header.getReferenceScanId();
     counters.restoreId = header.getRestoreId();
     counters.isRestoring = header.getIsRestoring();
+    counters.requiresLease = header.getRequiresLease();
+    counters.isSealed = header.getIsSealed();
     counters.referencedSealedKeys = header.getReferencedSealedKeysList();
     clock =
         new PartitionClock(

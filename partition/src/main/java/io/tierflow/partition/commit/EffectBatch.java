@@ -93,6 +93,10 @@ public final class EffectBatch {
         reserveBytes(source.gateway(), event.getSerializedSize()).addJobEvents(event);
       }
     }
+    if (counters.isSealed) {
+      // The standby's final cut may lack their causes.
+      gatewayEffects.clear();
+    }
     for (GatewayEffects effects : gatewayEffects) {
       effects
           .batch

@@ -1,15 +1,18 @@
 package io.tierflow.partition.commit;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.protocol.CausalContext;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.EventLogHeader;
+import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.UnverifiedDowntime;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The values of the partition header, including the effects of uncommitted transactions. */
 public final class PartitionCounters {
@@ -38,12 +41,24 @@ public final class PartitionCounters {
   public long restoredKeyCounter;
   public long restoreId;
   public boolean isRestoring;
+  public boolean requiresLease;
+  public boolean isSealed;
 
   /**
    * Every entry carries the header as of its proposal, so no record commits before the level that
    * permitted it, or with a lower checkpoint than its cause.
    */
   public final CausalContext causalContext = new CausalContext();
+
+  /** Returns the header among the mutations of one entry, or null. */
+  public static @Nullable PartitionHeader findHeader(List<Mutation> mutations) {
+    for (Mutation mutation : mutations.reversed()) {
+      if (mutation.getKey().equals(STORAGE_KEY)) {
+        return Records.parseRecord(PartitionHeader.parser(), mutation.getValue());
+      }
+    }
+    return null;
+  }
 
   public void loadTime(PartitionHeader stored) {
     timeMillis = stored.getTimeMillis();
@@ -95,6 +110,8 @@ public final class PartitionCounters {
         .setRestoredKeyCounter(restoredKeyCounter)
         .setRestoreId(restoreId)
         .setIsRestoring(isRestoring)
+        .setRequiresLease(requiresLease)
+        .setIsSealed(isSealed)
         .setFeatureLevel(causalContext.getFeatureLevel())
         .setCheckpoint(causalContext.getCheckpoint())
         .build();

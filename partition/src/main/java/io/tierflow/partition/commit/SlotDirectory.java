@@ -25,6 +25,10 @@ public final class SlotDirectory {
   public static final ByteString STORAGE_KEY =
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("s"));
 
+  /** An entry that deletes this key changes slots in a way that their owners' logs do not show. */
+  public static final ByteString DISCONTINUITY_KEY =
+      StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("a"));
+
   private final int partitionId;
   private final int[] ownerBySlot = new int[Slots.COUNT];
 

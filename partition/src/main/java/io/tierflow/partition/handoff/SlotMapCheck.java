@@ -3,6 +3,7 @@ package io.tierflow.partition.handoff;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.partition.commit.SlotDirectory;
+import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotRange;
@@ -53,6 +54,7 @@ public final class SlotMapCheck {
       engine.onSlotsReleased(slots);
     }
     state.pipeline.openEntry().addMutation(SlotDirectory.createDeletion(slots));
+    state.pipeline.openEntry().addMutation(Mutations.createDelete(SlotDirectory.DISCONTINUITY_KEY));
     if (isOwner) {
       state.pipeline.runAfterApply(() -> {
         state.overlay.invalidateSlots(slots);

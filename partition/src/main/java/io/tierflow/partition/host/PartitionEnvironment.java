@@ -1,6 +1,7 @@
 package io.tierflow.partition.host;
 
 import io.tierflow.archive.ArchiveAccess;
+import io.tierflow.archive.ArchiveLease;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
@@ -41,7 +42,10 @@ public final class PartitionEnvironment {
   /** All partitions install each deployment, so they would otherwise hold one copy each. */
   public final ByteBudget installationBudget = new ByteBudget(Limits.MAX_PAYLOAD_BYTES);
 
-  /** For the objects of a backup's bases, and those that a restore has not applied yet. */
+  /**
+   * For the objects of a backup's bases and of the archive, and those that a restore has not
+   * applied yet.
+   */
   public final ByteBudget archiveBudget = new ByteBudget(16 << 20);
 
   public final IndexTracker indexTracker;
@@ -66,6 +70,7 @@ public final class PartitionEnvironment {
   public long unappliedBytes;
 
   public ArchiveAccess archives = ArchiveAccess.NONE;
+  public final ArchiveLease lease;
 
   /** The size of the committed mutations that wait for their upload into a backup. */
   public long backupBacklogBytes;
@@ -92,6 +97,7 @@ public final class PartitionEnvironment {
     this.indexScans = new ScanQueue(context, 2);
     this.recoveryScans = new ScanQueue(context, 2);
     this.searchScans = new ScanQueue(context, 1);
+    this.lease = new ArchiveLease(context.loop());
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger = new BatchTrigger(context.loop(), 0, proposeBatches);
   }

@@ -2,10 +2,12 @@ package io.tierflow.raft.api;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The right to write to one group in one term, confined to the group's event loop. It begins when
@@ -43,6 +45,22 @@ public interface LeaderSession {
   long getCommitIndex();
 
   long getAppliedIndex();
+
+  /** The first entry that the local log still has, or will have. It grows between tasks. */
+  long getFirstIndex();
+
+  /**
+   * Reads consecutive committed entries from the local log, up to about {@code maxBytes}. The
+   * result is empty if the entry {@code fromIndex} is compacted, or is not yet committed and
+   * written.
+   */
+  void readCommittedEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+  /**
+   * Asks all replicas to keep the entries from {@code fromIndex} on, as far as the limits of their
+   * logs allow. {@link Long#MAX_VALUE}, the value at the start of a session, keeps none.
+   */
+  void retainEntries(long fromIndex);
 
   /** The voters of the newest committed configuration that is not joint. */
   Assignment getCommittedAssignment();

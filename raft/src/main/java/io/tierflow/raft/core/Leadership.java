@@ -28,4 +28,7 @@ public interface Leadership {
   long getCommitIndex();
 
   long getAppliedIndex();
+
+  /** Asks all replicas to keep the entries above {@code index}, beside those that a peer lacks. */
+  void setRetainedIndex(long index);
 }

@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.ReplicaToken;
 import io.tierflow.raft.spi.GroupLog;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -157,6 +158,18 @@ public final class ReplicaLog {
 
   public long getLastIndex() {
     return log.getLastIndex();
+  }
+
+  /** Like {@link GroupLog#readEntries}, without the entries that are uncommitted at this call. */
+  public void readCommittedEntries(
+      long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    long toIndex = commitIndex;
+    log.readEntries(
+        fromIndex,
+        maxBytes,
+        entries ->
+            callback.accept(
+                entries.stream().filter(entry -> entry.getIndex() <= toIndex).toList()));
   }
 
   LogPosition getLastPosition() {

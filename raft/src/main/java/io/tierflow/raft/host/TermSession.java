@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
+import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.core.Configurations;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine's view of a {@link Leadership}. */
@@ -58,6 +60,7 @@ final class TermSession implements LeaderSession {
   }
 
   void beginSession() {
+    retainEntries(Long.MAX_VALUE);
     listener = host.observer.onSessionStarted(this);
   }
 
@@ -128,6 +131,31 @@ final class TermSession implements LeaderSession {
   @Override
   public long getAppliedIndex() {
     return leader.getAppliedIndex();
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return log.getBaseIndex() + 1;
+  }
+
+  @Override
+  public void readCommittedEntries(
+      long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    if (!leader.hasEnded()) {
+      log.readCommittedEntries(
+          fromIndex,
+          maxBytes,
+          entries -> {
+            if (!leader.hasEnded()) {
+              callback.accept(entries);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void retainEntries(long fromIndex) {
+    leader.setRetainedIndex(fromIndex - 1);
   }
 
   @Override

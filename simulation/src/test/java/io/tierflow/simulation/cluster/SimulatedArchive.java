@@ -18,12 +18,22 @@ import org.jspecify.annotations.Nullable;
 /** The store behind every location of backups. It outlives the clusters that use it. */
 public final class SimulatedArchive implements ObjectStore {
   private final Scheduler scheduler;
-  private final NavigableMap<String, byte[]> contentByName = new TreeMap<>();
+  private final NavigableMap<String, byte[]> contentByName;
   private Predicate<String> isUnavailable = _ -> false;
   private Latency latency = Latency.ofMillis(1, 20);
 
   SimulatedArchive(Scheduler scheduler) {
+    this(scheduler, new TreeMap<>());
+  }
+
+  private SimulatedArchive(Scheduler scheduler, NavigableMap<String, byte[]> contentByName) {
     this.scheduler = scheduler;
+    this.contentByName = contentByName;
+  }
+
+  /** Returns the same store with failures and a latency of its own, as from another region. */
+  public SimulatedArchive createView() {
+    return new SimulatedArchive(scheduler, contentByName);
   }
 
   /** Each call on a name that satisfies {@code condition} fails, until the next one is set. */

@@ -21,6 +21,7 @@ import io.tierflow.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -71,6 +72,15 @@ public final class RestoreOracle implements ClusterObserver {
 
   /** Requires that {@code target} has loaded the backup, and has not served yet. */
   public void verifyRecords(long checkpoint, SimulatedCluster target) {
+    verifyRecords(checkpoint, findNewestStores(target).values());
+    Violation.require(
+        target.getNewestMetadata().getPurgeWatermarkMillis() == 0,
+        "a restore purges no message before its slots have reported",
+        () -> target.getNewestMetadata().getPurgeWatermarkMillis());
+  }
+
+  /** Requires that {@code stores} together have exactly the slots' records of the cut. */
+  public void verifyRecords(long checkpoint, Collection<SimulatedKeyValueStore> stores) {
     SlotCopy[] copyBySlot = selectCopies(checkpoint);
     Set<KeyValue> expected = new HashSet<>();
     for (SlotCopy copy : new HashSet<>(Arrays.asList(copyBySlot))) {
@@ -79,7 +89,7 @@ public final class RestoreOracle implements ClusterObserver {
           .forEach(expected::add);
     }
     List<KeyValue> actual = new ArrayList<>();
-    findNewestStores(target).values().forEach(store -> actual.addAll(readSlotRecords(store)));
+    stores.forEach(store -> actual.addAll(readSlotRecords(store)));
     Violation.require(
         actual.size() == expected.size() && expected.containsAll(actual),
         "a restore has exactly the records of the cut",
@@ -90,10 +100,6 @@ public final class RestoreOracle implements ClusterObserver {
                     expected.size(),
                     actual.size(),
                     actual.stream().filter(record -> !expected.contains(record)).count()));
-    Violation.require(
-        target.getNewestMetadata().getPurgeWatermarkMillis() == 0,
-        "a restore purges no message before its slots have reported",
-        () -> target.getNewestMetadata().getPurgeWatermarkMillis());
   }
 
   /** Requires that every partition of {@code target} has committed the finish of the restore. */

@@ -1,0 +1,421 @@
+package io.tierflow.control.backup;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tierflow.archive.ArchiveClient;
+import io.tierflow.archive.ArchiveFiles;
+import io.tierflow.archive.Manifests;
+import io.tierflow.archive.schema.ArchiveRecord;
+import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.PartitionBackup;
+import io.tierflow.archive.schema.StoredObject;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.schema.ArchiveReport;
+import io.tierflow.protocol.schema.ArchiveSettings;
+import io.tierflow.protocol.schema.ArchiveState;
+import io.tierflow.protocol.schema.BackupState;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.SlotDirectoryRecord;
+import io.tierflow.protocol.schema.SlotMove;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One control leader's work on one chain of the log archive. At each interval it ends the current
+ * checkpoint, collects the partitions' logs up to that cut, and writes the next record.
+ */
+final class ArchiveRun {
+  /** Bounds how long reclamations and the end of a resize wait for the store. */
+  private static final long MAX_DELAY_MILLIS = 30 * 60_000;
+
+  private static final long REPORTED_DELAY_MILLIS = 10_000;
+
+  private final CoordinatorContext context;
+  private final ClusterState state;
+  private final long clusterId;
+  private final ArchiveClient archive;
+  private final Consumer<String> onGap;
+
+  /** The last checkpoint in which each partition may have owned a slot, or had a released copy. */
+  private final Map<Integer, Long> lastOwnerCheckpointByPartition = new HashMap<>();
+
+  /** Those that did at the last tick. */
+  private Set<Integer> ownerIds;
+
+  private boolean isOpen;
+
+  /** The chain's newest record. Null until it is read, and before the first. */
+  private @Nullable ArchiveRecord last;
+
+  private @Nullable Cut cut;
+  private long millisSinceCut;
+  private long millisSinceRecord;
+
+  /** A requested cut. */
+  private static final class Cut {
+    final BackupManifest description;
+    final int deploymentCount;
+    final long lastRemovalSequence;
+    final boolean followsBase;
+    final Set<Integer> awaitedIds = new TreeSet<>();
+    final Map<Integer, PartitionBackup> partById = new TreeMap<>();
+    boolean isWriting;
+
+    Cut(CoordinatorContext context) {
+      description = context.endCheckpoint().build();
+      deploymentCount = context.state().getHeader().getDeploymentCount();
+      lastRemovalSequence = context.deployments().getLastRemovalSequence();
+      followsBase = context.state().getHeader().getBackups().getArchive().getHasBase();
+    }
+  }
+
+  ArchiveRun(CoordinatorContext context, Consumer<String> onGap) {
+    this.context = context;
+    this.onGap = onGap;
+    state = context.state();
+    clusterId = state.getHeader().getClusterId();
+    archive = context.openArchive(getBackups().getSchedule().getSettings().getLocation());
+    // An earlier leader may have seen slots in any partition that has had a leader.
+    ownerIds =
+        state.getLivePartitions().stream()
+            .filter(group -> group.getLeaderTerm() > 0)
+            .map(Group::getGroupId)
+            .collect(Collectors.toSet());
+  }
+
+  void start() {
+    if (!hasChain()) {
+      archive.callUntilSuccess(
+          repository -> {
+            ArchiveFiles files = repository.getArchive(clusterId);
+            files.writeMarker();
+            return files.findLastSequence();
+          },
+          sequence -> {
+            editChain().setSequence(sequence).clearCheckpoint();
+            isOpen = true;
+          });
+      return;
+    }
+    long sequence = getChain().getSequence();
+    long checkpoint = state.getHeader().getCheckpoint();
+    int deploymentCount = state.getHeader().getDeploymentCount();
+    archive.callUntilSuccess(
+        repository -> repository.getArchive(clusterId).findNewestRecord(sequence),
+        newest -> {
+          if (newest.isEmpty()) {
+            onGap.accept("record %d is missing or damaged".formatted(sequence));
+          } else if (newest.get().getSequence() > sequence + 1
+              || newest.get().getCut().getCheckpoint() >= checkpoint
+              || newest.get().getDeploymentCount() > deploymentCount) {
+            onGap.accept("the archive is ahead of the control group, so a disk was restored");
+          } else {
+            isOpen = true;
+            adoptRecord(newest.get());
+          }
+        });
+  }
+
+  void close() {
+    archive.close();
+  }
+
+  /** Whether the partition may have changed a slot since the last record, so it must not retire. */
+  boolean needsPartition(int partitionId) {
+    return hasChain() && !getChain().getIsComplete() && hasOwnedSinceRecord(partitionId);
+  }
+
+  /** Whether a reclamation could remove the content of a deployment that the archive lacks. */
+  boolean needsDeployments() {
+    return (hasChain() || cut != null)
+        && (last == null || last.getDeploymentCount() < state.getHeader().getDeploymentCount());
+  }
+
+  void onTick(long tickMillis) {
+    if (getChain().getIsComplete()) {
+      return;
+    }
+    recordOwners();
+    millisSinceCut += tickMillis;
+    millisSinceRecord += tickMillis;
+    if (cut != null && !cut.isWriting && cut.awaitedIds.stream().anyMatch(this::isRetired)) {
+      withdrawCut();
+    }
+    if (hasChain() && millisSinceRecord > MAX_DELAY_MILLIS + getSettings().getIntervalMillis()) {
+      onGap.accept(describeDelay().orElseThrow());
+    } else if (isOpen && cut == null && isCutDue()) {
+      requestCut();
+    }
+  }
+
+  void onReport(GroupReport groupReport) {
+    Cut current = cut;
+    ArchiveReport report = groupReport.getArchive();
+    if (current == null
+        || current.isWriting
+        || report.getCutCheckpoint() != current.description.getCheckpoint()) {
+      return;
+    }
+    int partitionId = groupReport.getGroupId();
+    if (!report.getGapReason().isEmpty()) {
+      onGap.accept(context.describeFailure(state.getGroup(partitionId), report.getGapReason()));
+    } else if (!report.getPart().isEmpty() && !current.partById.containsKey(partitionId)) {
+      addPart(current, parsePart(report));
+    }
+  }
+
+  Optional<String> describeDelay() {
+    if (getChain().getIsComplete()
+        || millisSinceRecord < REPORTED_DELAY_MILLIS + getSettings().getIntervalMillis()) {
+      return Optional.empty();
+    }
+    String cause = archive.getFailure();
+    if (cause.isEmpty() && cut != null && !cut.awaitedIds.isEmpty()) {
+      cause = "waiting for partitions " + cut.awaitedIds.stream().limit(8).toList();
+      for (int partitionId : cut.awaitedIds) {
+        String failure = context.statistics().getReport(partitionId).getArchive().getFailure();
+        if (!failure.isEmpty() && !isRetired(partitionId)) {
+          cause = context.describeFailure(state.getGroup(partitionId), failure);
+        }
+      }
+    }
+    return Optional.of(
+        "no record for %d s%s"
+            .formatted(millisSinceRecord / 1000, cause.isEmpty() ? "" : "; " + cause));
+  }
+
+  /** A standby waits for the cuts of a fenced cluster, and a new chain needs two for its backup. */
+  private boolean isCutDue() {
+    return millisSinceCut >= getSettings().getIntervalMillis()
+        || getChain().getSequence() == getChain().getStartSequence()
+        || !hasChain()
+        || (getBackups().getSuccessorClusterId() != 0 && getChain().getHasBase());
+  }
+
+  private void requestCut() {
+    Cut requested = new Cut(context);
+    state.getLivePartitions().stream()
+        .map(Group::getGroupId)
+        .filter(this::hasOwnedSinceRecord)
+        .forEach(requested.awaitedIds::add);
+    cut = requested;
+    millisSinceCut = 0;
+    editChain().setCutCheckpoint(requested.description.getCheckpoint());
+  }
+
+  private void withdrawCut() {
+    cut = null;
+    editChain().clearCutCheckpoint();
+  }
+
+  /** A new partition counts once slots are released to it, since it may never get a quorum. */
+  private void addPart(Cut current, PartitionBackup part) {
+    current.partById.put(part.getPartitionId(), part);
+    part.getDirectory().getEntriesList().stream()
+        .filter(SlotDirectoryRecord.Entry::getHasReleasedCopy)
+        .forEach(entry -> current.awaitedIds.add(entry.getAssignment().getPartitionId()));
+    current.awaitedIds.removeAll(current.partById.keySet());
+    if (!current.awaitedIds.isEmpty()) {
+      return;
+    }
+    List<PartitionHeader> headers =
+        current.partById.values().stream()
+            .filter(owner -> owner.getDirectory().getEntriesCount() > 0)
+            .map(PartitionBackup::getHeader)
+            .toList();
+    if (last != null && current.lastRemovalSequence > last.getDeploymentCount()) {
+      // The installation of a reclamation decides whether a partition keeps what only a backup
+      // holds.
+      if (headers.stream()
+          .anyMatch(header -> header.getDeploymentSequence() < current.lastRemovalSequence)) {
+        withdrawCut();
+        return;
+      }
+      if (headers.stream().anyMatch(PartitionHeader::getRetainsDefinitions)) {
+        onGap.accept("a partition retains deleted definitions since the restore of a disk");
+        return;
+      }
+    }
+    ArchiveRecord record = createRecord(current, headers);
+    if (last != null && !continuesAllSlots(last, current, record)) {
+      onGap.accept("the log of a partition with slots is missing");
+      return;
+    }
+    storeRecord(current, record);
+  }
+
+  /** False only after the cluster has lost data. */
+  private static boolean continuesAllSlots(
+      ArchiveRecord previous, Cut current, ArchiveRecord record) {
+    return Manifests.findMissingSlot(record.getCut()).isEmpty()
+        && previous.getCut().getPartitionsList().stream()
+            .filter(part -> part.getDirectory().getEntriesCount() > 0)
+            .allMatch(part -> current.partById.containsKey(part.getPartitionId()));
+  }
+
+  private ArchiveRecord createRecord(Cut current, List<PartitionHeader> headers) {
+    ArchiveRecord.Builder record =
+        ArchiveRecord.newBuilder()
+            .setSequence(getChain().getSequence() + 1)
+            .setStartSequence(getChain().getStartSequence())
+            .setDeploymentCount(current.deploymentCount)
+            .setRequiresLease(headers.stream().allMatch(PartitionHeader::getRequiresLease))
+            .setIsSealed(headers.stream().allMatch(PartitionHeader::getIsSealed));
+    Map<Integer, PartitionBackup> partById = new TreeMap<>(current.partById);
+    if (last != null) {
+      record.setPreviousDeploymentSequence(
+          last.getCut().getDeploymentsCount() > 0
+              ? last.getSequence()
+              : last.getPreviousDeploymentSequence());
+      // A partition without slots keeps its position until it delivers a cut.
+      last.getCut().getPartitionsList().stream()
+          .filter(part -> !isRetired(part.getPartitionId()))
+          .forEach(part ->
+              partById.putIfAbsent(
+                  part.getPartitionId(), part.toBuilder().clearOwnedLogs().build()));
+    }
+    return record
+        .setCut(current.description.toBuilder().addAllPartitions(partById.values()))
+        .build();
+  }
+
+  /** A partition has delivered the cut, so its deployments have committed. */
+  private void storeRecord(Cut current, ArchiveRecord record) {
+    current.isWriting = true;
+    DeploymentReader reader = context.committedDeployments().get();
+    int firstDeployment = last == null ? 0 : last.getDeploymentCount() + 1;
+    archive.callUntilSuccess(
+        repository -> {
+          ArchiveFiles files = repository.getArchive(clusterId);
+          files.requireMarker();
+          return firstDeployment == 0
+              ? files.createFirstRecord(record.toBuilder(), record.getSequence())
+              : writeRecord(files, record, reader, firstDeployment);
+        },
+        stored -> {
+          withdrawCut();
+          if (stored.getIsSealed()
+              && current.followsBase
+              && stored.getCut().getCheckpoint() == current.description.getCheckpoint()) {
+            editChain().setIsComplete(true);
+          }
+          if (!hasChain()) {
+            editChain().setStartSequence(stored.getSequence());
+          }
+          adoptRecord(stored);
+          context.proposeChanges();
+        });
+  }
+
+  /** Blocks. Returns the stored record, which may be that of another leader. */
+  private static ArchiveRecord writeRecord(
+      ArchiveFiles files, ArchiveRecord record, DeploymentReader reader, int firstDeployment)
+      throws IOException {
+    ArchiveRecord.Builder complete = record.toBuilder();
+    for (int start = firstDeployment; start <= record.getDeploymentCount(); ) {
+      String name = "deployments-" + record.getCut().getCheckpoint() + "-" + start;
+      StoredObject object =
+          files.writeDeployments(
+              ArchiveFiles.getObjectName(record.getSequence(), name),
+              reader,
+              start,
+              record.getDeploymentCount());
+      complete.getCutBuilder().addDeployments(object);
+      start = object.getEnd();
+    }
+    return files.createRecord(complete.build())
+        ? complete.build()
+        : files.readRecord(record.getSequence());
+  }
+
+  private void adoptRecord(ArchiveRecord record) {
+    if (record.getStartSequence() != getChain().getStartSequence()) {
+      onGap.accept("record %d is of another chain".formatted(record.getSequence()));
+      return;
+    }
+    last = record;
+    millisSinceRecord = 0;
+    BackupState.Builder backups = state.editHeader().getBackupsBuilder();
+    if (record.getSequence() > backups.getArchive().getSequence()
+        && record.getSequence() == record.getStartSequence() + 1) {
+      // The chain can have a base from now on.
+      backups.getScheduleBuilder().setNextMillis(context.getWallClockMillis());
+    }
+    if (backups.getArchive().getHasBase()) {
+      backups.setRestorableMillis(
+          Math.max(backups.getRestorableMillis(), record.getCut().getCutMillis()));
+    }
+    backups
+        .getArchiveBuilder()
+        .setSequence(record.getSequence())
+        .setCheckpoint(record.getCut().getCheckpoint())
+        .setRequiresLease(getSettings().getUsesLease());
+  }
+
+  /**
+   * An owner of the last tick may have changed slots until now. None both begins and ends between
+   * two.
+   */
+  private void recordOwners() {
+    ownerIds.forEach(
+        id -> lastOwnerCheckpointByPartition.put(id, state.getHeader().getCheckpoint()));
+    ownerIds =
+        Stream.concat(
+                state.getLivePartitions().stream()
+                    .map(Group::getGroupId)
+                    .filter(id -> state.getSlotCount(id) > 0),
+                state.getMoves().stream().map(SlotMove::getSourcePartitionId))
+            .collect(Collectors.toSet());
+  }
+
+  private boolean hasOwnedSinceRecord(int partitionId) {
+    return ownerIds.contains(partitionId)
+        || lastOwnerCheckpointByPartition.getOrDefault(partitionId, 0L)
+            > getChain().getCheckpoint();
+  }
+
+  private boolean isRetired(int partitionId) {
+    Group group = state.findGroup(partitionId);
+    return group == null || group.getRetired();
+  }
+
+  private static PartitionBackup parsePart(ArchiveReport report) {
+    try {
+      return PartitionBackup.parseFrom(report.getPart());
+    } catch (InvalidProtocolBufferException failure) {
+      throw new IllegalStateException("A report of the archive is malformed", failure);
+    }
+  }
+
+  private boolean hasChain() {
+    return getChain().getStartSequence() != 0;
+  }
+
+  private BackupState getBackups() {
+    return state.getHeader().getBackups();
+  }
+
+  private ArchiveSettings getSettings() {
+    return getBackups().getSchedule().getArchive();
+  }
+
+  private ArchiveState getChain() {
+    return getBackups().getArchive();
+  }
+
+  private ArchiveState.Builder editChain() {
+    return state.editHeader().getBackupsBuilder().getArchiveBuilder();
+  }
+}
