@@ -69,7 +69,7 @@ public final class RecordReader {
       pendingZeroCount = first;
       return 0;
     }
-    return first - smallValueBias;
+    return (long) first - smallValueBias;
   }
 
   public int readInt() {
