@@ -50,6 +50,11 @@
   </fileSets>
   <files>
     <file>
+      <source>${maven.multiModuleProjectDirectory}/node/src/main/resources/io/tierflow/node/console/vendor/LICENSES.txt</source>
+      <destName>CONSOLE-LICENSES.txt</destName>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
       <source>${maven.multiModuleProjectDirectory}/bin/tierflow</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>

@@ -18,6 +18,7 @@ import io.tierflow.node.history.NodeHistory;
 import io.tierflow.node.monitoring.EventMetrics;
 import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.replica.NodeDisk;
+import io.tierflow.node.security.AccessControl;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
@@ -263,11 +264,14 @@ public final class NodeProcess {
                 monitoring.getHealthService(),
                 history.createService()),
             security == null ? GrpcAuthorizer.ALLOW_ALL : security.getAccessControl(),
-            Stream.concat(
-                    monitoring.createRoutes().stream(),
+            Stream.of(
+                    monitoring.createRoutes(),
                     ConsoleFiles.createRoutes(
-                        security == null ? null : security.accessServices().getConsoleLogin())
-                        .stream())
+                        security == null ? null : security.accessServices().getConsoleLogin()),
+                    List.of(
+                        AccessControl.createIdentityRoute(
+                            security == null ? null : security.getAccessControl())))
+                .flatMap(List::stream)
                 .toList(),
             security == null ? _ -> null : security.getAccessControl());
     ControlClient control =

@@ -97,10 +97,17 @@ public final class IndexQueries {
     try {
       consistent = parser.apply(body);
     } catch (InvalidRequestException e) {
-      CallResult refusal =
-          CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
       consistent =
-          new JsonQuery((_, _, callback) -> callback.accept(refusal), IndexQueries::getAnswer);
+          new JsonQuery(
+              (api, _, callback) ->
+                  callback.accept(
+                      CallResult.createFailure(
+                          Outcome.INVALID_ARGUMENT,
+                          e.getMessage()
+                              + (api.hasIndex()
+                                  ? ""
+                                  : ". The index is off, so only the engine's searches work"))),
+              IndexQueries::getAnswer);
     }
     return body.length > Limits.MAX_SEARCH_BYTES
         ? consistent

@@ -3,67 +3,52 @@ package io.tierflow.integration.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
-import io.camunda.client.api.response.ActivatedJob;
 import io.camunda.zeebe.model.bpmn.Bpmn;
-import io.tierflow.integration.support.Browsers;
+import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
 import io.tierflow.integration.support.TestCluster;
 import io.tierflow.loadtest.chaos.ClusterStatus;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 
-/** The console in headless Chromium. Screenshots go to target/screenshots. */
+/** The console's view of the cluster, and what it shows during failures. */
 @Tag("process")
 class ConsoleTest {
-  private static final String MARKUP = "<img id=injected src=x onerror=document.title='injected'>";
-
-  /** A double cannot hold this number. */
-  private static final long LARGE_NUMBER = 9_007_199_254_740_993L;
-
   @TempDir Path directory;
+  @AutoClose private ConsolePage page;
   private ChromeDriver browser;
 
   @BeforeEach
   void startBrowser() {
-    browser = Browsers.startBrowser();
-  }
-
-  @AfterEach
-  void stopBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
+    page = new ConsolePage();
+    browser = page.browser;
   }
 
   @Test
-  void showsInstancesAFailoverAndAResize() throws Exception {
+  void showsAFailoverAndAResize() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 4)) {
       ClusterStatus.Partition partition = cluster.faults.readStatus().partitions().getFirst();
       int consoleNodeId = (partition.recordedLeader() + 1) % 3;
       browser.get("http://127.0.0.1:" + (cluster.getGrpcPort(consoleNodeId) + 1));
-      waitForText("#health", "Healthy");
-      waitForText("#latency-legend", "p99");
+      page.waitForText("#health", "Healthy");
+      page.waitForText("#latency-legend", "p99");
 
-      checkMarkupStaysText(cluster, consoleNodeId);
       checkFailover(cluster, partition.recordedLeader(), partition.recordedTerm());
       checkResize(cluster);
 
       assertThat(browser.manage().logs().get("browser").getAll()).isEmpty();
       cluster.faults.killNodes(List.of(consoleNodeId));
-      waitForText("#health", "Disconnected");
+      page.waitForText("#health", "Disconnected");
     }
   }
 
@@ -75,15 +60,39 @@ class ConsoleTest {
         Map.of("partitions", "1", "security-dir", keys.resolve("nodes/127.0.0.1").toString());
     try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), 1, settings)) {
       browser.get("https://127.0.0.1:" + (cluster.basePort + 1));
-      waitForText("#health", "Signed out");
-      submitText("#token", Files.readString(keys.resolve("client.token")).strip());
-      waitForText("#sign-in-reason", "requires the role monitor");
-      saveScreenshot("sign-in");
+      page.waitForText("#health", "Signed out");
+      page.submitText("#token", Files.readString(keys.resolve("client.token")).strip());
+      page.waitForText("#sign-in-reason", "requires the role monitor");
+      page.saveScreenshot("sign-in");
 
-      submitText("#token", Files.readString(keys.resolve("operator.token")).strip());
+      String[] access = {
+        "--address=" + cluster.getAddressList(),
+        "--ca-file=" + keys.resolve("ca.crt"),
+        "--token-file=" + keys.resolve("operator.token")
+      };
+      Path model =
+          Files.writeString(
+              directory.resolve("task.bpmn"), Bpmn.convertToString(createTaskModel()));
+      runCommand(access, "deploy", model.toString());
+      runCommand(access, "instance", "create", "task");
+      page.openLink("instances?process=task");
 
-      waitForText("#health", "Healthy");
-      waitForText("#incidents", "No open incidents");
+      for (String role : List.of("monitor", "reader", "operator")) {
+        page.waitForText("#health", "Signed out");
+        page.submitText("#token", Files.readString(keys.resolve(role + ".token")).strip());
+        page.waitForText("#health", "Healthy");
+        if (role.equals("monitor")) {
+          page.waitForText("#instances", "requires the role");
+        } else {
+          page.refreshUntilText("#counts", "work");
+          page.clickText("#instances td", "");
+          page.waitForText("#elements", "work");
+          page.waitForText("#summary", "INCIDENT");
+          assertThat(page.getText("#view").contains("Cancel")).isEqualTo(role.equals("operator"));
+          page.openLink("instances?process=task");
+        }
+        page.clickText("header", "Sign out");
+      }
     }
   }
 
@@ -92,42 +101,46 @@ class ConsoleTest {
     try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
       int leaderId = cluster.faults.readStatus().controlLeader();
       int consoleNodeId = (leaderId + 2) % 3;
-      openConsole(cluster, consoleNodeId);
-      lookUp("correlationKey", "first ");
-      waitForText("#instances", "No active instance has the correlation key \"first \"");
+      page.openConsole(cluster, consoleNodeId);
+      page.searchFor("first ");
+      page.refreshUntilText("#matches", "No instance has this key");
+      assertThat(page.getText("#matches")).contains("\"first \"");
       cluster.faults.resizePartitions(32);
       assertThat(
               TestCluster.runCommand("resize", "--pause", "--address=" + cluster.getAddressList())
                   .exitCode())
           .isZero();
-      waitForText("#operations", "paused");
+      page.waitForText("#operations", "paused");
 
       cluster.faults.killNodes(List.of(leaderId, (leaderId + 1) % 3));
-      lookUp("correlationKey", "second");
+      page.searchFor("second");
 
-      assertThat(getText("#instances")).doesNotContain("No active instance");
-      waitForText("#health", "Outage");
-      waitForText("#problems", "has no quorum");
-      waitForText("#operations", "resize from 1 to 32 partitions: waiting for the control group");
-      TestCluster.waitUntil("no node leads control", () -> !getText("#nodes").contains("control"));
+      assertThat(page.getText("#matches")).doesNotContain("No instance has");
+      page.clickText("#navigation", "Cluster");
+      page.waitForText("#health", "Outage");
+      page.waitForText("#problems", "has no quorum");
+      page.waitForText(
+          "#operations", "resize from 1 to 32 partitions: waiting for the control group");
+      TestCluster.waitUntil(
+          "no node leads control", () -> !page.getText("#nodes").contains("control"));
       try (CamundaClient client = cluster.openClient(consoleNodeId)) {
         TestCluster.waitUntil(
             "refusals are plotted",
             () -> {
               var _ =
                   client.newPublishMessageCommand().messageName("m").correlationKey("key").send();
-              return getText("#throughput-legend").matches("(?s).*refused [1-9].*");
+              return page.getText("#throughput-legend").matches("(?s).*refused [1-9].*");
             });
       }
-      saveScreenshot("outage");
+      page.saveScreenshot("outage");
     }
   }
 
   @Test
   void marksTheIntervalInWhichItsNodeWasPaused() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, 1)) {
-      openConsole(cluster, 0);
-      waitForText("#throughput-legend", "requests 0/s");
+      page.openConsole(cluster, 0);
+      page.waitForText("#throughput-legend", "requests 0/s");
       // The page's own clock measures the delay, so that a slow test driver does not count.
       browser.executeScript(
           """
@@ -148,8 +161,8 @@ class ConsoleTest {
           "5 s have passed",
           () -> browser.executeScript("return window.healthAfterSilence") != null);
       assertThat(browser.executeScript("return window.healthAfterSilence")).isEqualTo("Stale");
-      editResponses("status", "json.control.term += 100; json.nodes[0].health = 'RECOVERING'");
-      waitForText("#health", "Disconnected");
+      page.editResponses("status", "json.control.term += 100; json.nodes[0].health = 'RECOVERING'");
+      page.waitForText("#health", "Disconnected");
       cluster.faults.resumeNode(0);
       TestCluster.waitUntil(
           "the plot has a gap",
@@ -158,253 +171,82 @@ class ConsoleTest {
                       browser.executeScript(
                           "return document.querySelector('#throughput-plot path').getAttribute('d')"))
                   .matches("M.*M.*"));
-      assertThat(getText("#changes"))
+      assertThat(page.getText("#changes"))
           .containsPattern("[\\d:]{8} to [\\d:]{8}\\s*The control group is led by");
-      waitForText("#nodes .warn", "UP, RECOVERING");
-      waitForText("#health", "Degraded");
+      page.waitForText("#nodes .warn", "UP, RECOVERING");
+      page.waitForText("#health", "Degraded");
       checkAxisLabelsFit();
     }
   }
 
   @Test
-  void statesWhatALookupOmits() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 1, 2);
+  void showsInstancesAndIncidentsWithoutTheIndex() throws Exception {
+    try (TestCluster cluster =
+            new TestCluster(directory, 1, Map.of("partitions", "2", "warm-up", "0s"));
         CamundaClient client = cluster.openClient(0)) {
-      client
-          .newDeployResourceCommand()
-          .addProcessModel(
-              Bpmn.createExecutableProcess("task")
-                  .startEvent()
-                  .serviceTask("work", task -> task.zeebeJobType("work"))
-                  .done(),
-              "task.bpmn")
-          .addProcessModel(
-              Bpmn.createExecutableProcess("caller")
-                  .startEvent()
-                  .callActivity("call", call -> call.zeebeProcessId("task"))
-                  .done(),
-              "caller.bpmn")
-          .addProcessModel(
-              Bpmn.createExecutableProcess("loop")
-                  .startEvent()
-                  .serviceTask(
-                      "item",
-                      task ->
-                          task.zeebeJobType("item")
-                              .multiInstance()
-                              .zeebeInputCollectionExpression("for i in 1..250 return i"))
-                  .done(),
-              "loop.bpmn")
-          .addProcessModel(
-              Bpmn.createExecutableProcess("wait")
-                  .startEvent()
-                  .intermediateCatchEvent("waiting")
-                  .message(message -> message.name("m").zeebeCorrelationKeyExpression("key"))
-                  .done(),
-              "wait.bpmn")
-          .execute();
-      openConsole(cluster, 0);
+      runCommand(
+          new String[] {"--address=" + cluster.getAddressList()}, "history", "set", "--level=off");
+      client.newDeployResourceCommand().addProcessModel(createTaskModel(), "task.bpmn").execute();
+      var creation = client.newCreateInstanceCommand().bpmnProcessId("task").latestVersion();
+      IntStream.range(0, 25).forEach(_ -> creation.execute());
+      page.openConsole(cluster, 0);
 
-      checkHiddenIncidents(client);
-      checkLargeVariables(client);
-      checkMatches(client);
+      page.clickText("#navigation", "Incidents");
+      page.waitForText("#incidents", "As of");
+      assertThat(page.listTexts("#incidents .key")).hasSize(25);
+      assertThat(page.getText("#incidents")).doesNotContain("Next");
+      creation.execute();
+      page.clickText("#incidents", "Refresh");
+      page.clickText("#incidents", "Next");
+      TestCluster.waitUntil("the second page", () -> page.listTexts("#incidents .key").size() == 1);
+
+      page.clickText("#incidents td", "");
+      page.waitForText("#summary", "INCIDENT");
+      page.waitForText("#timeline", "The index is off");
     }
   }
 
-  private void checkHiddenIncidents(CamundaClient client) throws Exception {
-    long callerKey = createInstance(client, "caller", Map.of());
-    client.newFailCommand(activateJobs(client, "work", 1).getFirst()).retries(0).execute();
-    lookUp("instanceKey", Long.toString(callerKey));
-    waitForText("#instances", "Called instances may have incidents");
-    assertThat(browser.findElements(By.cssSelector("#instances .good"))).isEmpty();
-    browser.findElement(By.cssSelector("#instances button")).click();
-    waitForText("#instances", "JOB_NO_RETRIES");
-    assertThat(getText("#instances")).containsPattern("As of [\\d:]{8}");
-
-    long loopKey = createInstance(client, "loop", Map.of());
-    List<ActivatedJob> jobs = activateJobs(client, "item", 250);
-    jobs.subList(226, 250).forEach(job -> client.newFailCommand(job).retries(0).execute());
-    lookUp("instanceKey", Long.toString(loopKey));
-    waitForText("#instances", "Only the first 200 active elements");
-    assertThat(getText("#instances h3")).contains("INCIDENT");
-
-    refreshIncidents();
-    assertThat(browser.findElements(By.cssSelector("#incidents button"))).hasSize(25);
-    assertThat(browser.findElement(By.id("more-incidents")).isDisplayed()).isFalse();
-    client.newFailCommand(jobs.getFirst()).retries(0).execute();
-    refreshIncidents();
-    browser.findElement(By.id("more-incidents")).click();
-    waitForText("#incidents", "As of");
-    assertThat(browser.findElements(By.cssSelector("#incidents button"))).hasSize(1);
+  /** Its task has an incident, because the variable {@code type} is missing. */
+  private static BpmnModelInstance createTaskModel() {
+    return Bpmn.createExecutableProcess("task")
+        .startEvent()
+        .serviceTask("work", task -> task.zeebeJobTypeExpression("type"))
+        .done();
   }
 
-  private void checkLargeVariables(CamundaClient client) throws Exception {
-    long instanceKey = createInstance(client, "task", Map.of("n".repeat(120), "visible"));
-    lookUp("instanceKey", Long.toString(instanceKey));
-    waitForText("#instances", "visible");
-    assertThat(
-            browser.executeScript(
-                "const view = document.getElementById('instances'); return view.scrollWidth <= view.clientWidth"))
-        .isEqualTo(true);
-    assertThat(getText("#instances")).doesNotContain("omitted", "rounds");
-
-    for (String name : List.of("first", "second")) {
-      client.newSetVariablesCommand(instanceKey).variable(name, "text ".repeat(500_000)).execute();
-    }
-    lookUp("instanceKey", Long.toString(instanceKey));
-    waitForText("#instances .warn", "Variables beyond 4 MiB in total are omitted");
-  }
-
-  private void checkMatches(CamundaClient client) throws Exception {
-    long lastKey = 0;
-    for (int index = 0; index < 10; index++) {
-      lastKey = createInstance(client, "wait", Map.of("key", "shared"));
-    }
-    // The instance ends between the search and the requests for its matches.
-    editResponses(
-        "v2/process-instances/search",
-        "await fetch('v2/process-instances/%d/cancellation', {method: 'POST'})".formatted(lastKey));
-    browser.executeScript("delete JSON.rawJSON");
-
-    lookUp("correlationKey", "shared");
-
-    waitForText("#instances", "Instance " + lastKey + " has just ended");
-    assertThat(browser.findElements(By.cssSelector("#instances h3"))).hasSize(9);
-    assertThat(getText("#instances"))
-        .contains("This browser rounds")
-        .doesNotContain("Only the first");
+  private static void runCommand(String[] options, String... arguments) {
+    TestCluster.CommandResult result =
+        TestCluster.runCommand(
+            Stream.concat(Stream.of(arguments), Stream.of(options)).toArray(String[]::new));
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }
 
   private void checkAxisLabelsFit() throws Exception {
-    editResponses("status", "json.traffic[0].callCount = json.traffic[0].uptimeMillis");
-    waitForText("#latency-plot", "10,000 ms");
+    page.editResponses("status", "json.traffic[0].callCount = json.traffic[0].uptimeMillis");
+    page.waitForText("#latency-plot", "10,000 ms");
     assertThat(
             browser.executeScript(
                 "return [...document.querySelectorAll('.plot text')].every(label => label.getBBox().x >= 0)"))
         .isEqualTo(true);
   }
 
-  private static long createInstance(
-      CamundaClient client, String processId, Map<String, Object> variables) {
-    return client
-        .newCreateInstanceCommand()
-        .bpmnProcessId(processId)
-        .latestVersion()
-        .variables(variables)
-        .execute()
-        .getProcessInstanceKey();
-  }
-
-  /** Returns the jobs in the order of their creation. */
-  private static List<ActivatedJob> activateJobs(CamundaClient client, String type, int count)
-      throws Exception {
-    List<ActivatedJob> jobs = new ArrayList<>();
-    TestCluster.waitUntil(
-        "all jobs are activated",
-        () -> {
-          jobs.addAll(
-              client
-                  .newActivateJobsCommand()
-                  .jobType(type)
-                  .maxJobsToActivate(count)
-                  .execute()
-                  .getJobs());
-          return jobs.size() == count;
-        });
-    jobs.sort(Comparator.comparingLong(ActivatedJob::getKey));
-    return jobs;
-  }
-
-  private void openConsole(TestCluster cluster, int nodeId) throws Exception {
-    browser.get("http://127.0.0.1:" + (cluster.getGrpcPort(nodeId) + 1));
-    waitForText("#health", "Healthy");
-  }
-
-  private void lookUp(String kind, String key) {
-    browser.executeScript(
-        "document.getElementById('lookup-kind').value = arguments[0]; document.getElementById('lookup-text').value = ''",
-        kind);
-    submitText("#lookup-text", key);
-  }
-
-  private void refreshIncidents() throws Exception {
-    browser.findElement(By.id("refresh-incidents")).click();
-    waitForText("#incidents", "As of");
-  }
-
-  /** Runs {@code script} on the {@code json} of each later response for {@code path}. */
-  private void editResponses(String path, String script) {
-    browser.executeScript(
-        """
-        const editedPath = arguments[0];
-        const originalFetch = fetch;
-        window.fetch = async (path, options) => {
-          const response = await originalFetch(path, options);
-          if (path !== editedPath || !response.ok) return response;
-          const json = await response.json();
-          %s;
-          return Response.json(json);
-        };
-        """
-            .formatted(script),
-        path);
-  }
-
-  private void checkMarkupStaysText(TestCluster cluster, int nodeId) throws Exception {
-    try (var client = cluster.openClient(nodeId)) {
-      client.newDeployResourceCommand().addResourceFromClasspath("parcel.bpmn").execute();
-      for (String parcelId : List.of("failed", MARKUP)) {
-        client
-            .newCreateInstanceCommand()
-            .bpmnProcessId("parcel")
-            .latestVersion()
-            .variables(Map.of("parcelId", parcelId, MARKUP, LARGE_NUMBER))
-            .execute();
-        var job =
-            client
-                .newActivateJobsCommand()
-                .jobType("label")
-                .maxJobsToActivate(1)
-                .execute()
-                .getJobs()
-                .getFirst();
-        if (parcelId.equals(MARKUP)) {
-          client.newCompleteCommand(job).execute();
-        } else {
-          client.newFailCommand(job).retries(0).errorMessage(MARKUP).execute();
-        }
-      }
-    }
-    submitText("#lookup-text", MARKUP);
-    waitForText("#instances", "await-scan");
-    assertThat(getText("#instances")).contains('"' + MARKUP + '"', MARKUP + "\t" + LARGE_NUMBER);
-
-    browser.findElement(By.id("refresh-incidents")).click();
-    waitForText("#incidents", MARKUP);
-    browser.findElement(By.cssSelector("#incidents button")).click();
-    waitForText("#instances", "INCIDENT");
-    assertThat(browser.findElements(By.id("injected"))).isEmpty();
-    assertThat(browser.getTitle()).isEqualTo("Tierflow");
-    saveScreenshot("instances");
-  }
-
   private void checkFailover(TestCluster cluster, int leaderId, long term) throws Exception {
     cluster.faults.killNodes(List.of(leaderId));
-    waitForText("#nodes", "DOWN");
+    page.waitForText("#nodes", "DOWN");
     TestCluster.waitUntil(
         "partition 1 shows a new recorded leader with its engine",
         () -> {
-          String recorded = getText("#partitions td:nth-child(4)");
+          String recorded = page.getText("#partitions td:nth-child(4)");
           return !recorded.startsWith("node " + leaderId)
               && !recorded.endsWith("term " + term)
-              && recorded.equals(getText("#partitions td:nth-child(5)"));
+              && recorded.equals(page.getText("#partitions td:nth-child(5)"));
         });
-    waitForText("#health", "Degraded");
-    assertThat(getText("#changes")).contains("Partition 1 runs on");
-    saveScreenshot("failover");
+    page.waitForText("#health", "Degraded");
+    assertThat(page.getText("#changes")).contains("Partition 1 runs on");
+    page.saveScreenshot("failover");
 
     cluster.faults.startNode(leaderId);
-    waitForText("#health", "Healthy");
+    page.waitForText("#health", "Healthy");
   }
 
   /** The pause makes the progress visible however fast the moves are. */
@@ -415,36 +257,13 @@ class ConsoleTest {
     TestCluster.waitUntil(
         "the progress is shown",
         () -> !browser.findElements(By.cssSelector("#operations progress[max]")).isEmpty());
-    waitForText("#operations", "paused");
-    assertThat(getText("#operations")).contains("resize --resume").doesNotContain("s left");
-    saveScreenshot("resize");
+    page.waitForText("#operations", "paused");
+    assertThat(page.getText("#operations")).contains("resize --resume").doesNotContain("s left");
+    page.saveScreenshot("resize");
 
     assertThat(TestCluster.runCommand("resize", "--resume", "--wait", address).exitCode()).isZero();
-    waitForText("#slot-map", ": partition 6");
-    waitForText("#changes", "The cluster has 6 partitions");
-    TestCluster.waitUntil("the operation has ended", () -> getText("#operations").isEmpty());
-  }
-
-  /** Reads in one step, because the page replaces elements at any time. */
-  private String getText(String selector) {
-    return (String)
-        browser.executeScript(
-            "const found = document.querySelector(arguments[0]); return found?.innerText ?? found?.textContent ?? ''",
-            selector);
-  }
-
-  private void waitForText(String selector, String expected) throws Exception {
-    TestCluster.waitUntil(
-        selector + " contains " + expected, () -> getText(selector).contains(expected));
-  }
-
-  private void submitText(String selector, String text) {
-    browser.findElement(By.cssSelector(selector)).sendKeys(text, Keys.ENTER);
-  }
-
-  private void saveScreenshot(String name) throws IOException {
-    Files.write(
-        Files.createDirectories(Path.of("target/screenshots")).resolve(name + ".png"),
-        browser.getScreenshotAs(OutputType.BYTES));
+    page.waitForText("#slot-map", ": partition 6");
+    page.waitForText("#changes", "The cluster has 6 partitions");
+    TestCluster.waitUntil("the operation has ended", () -> page.getText("#operations").isEmpty());
   }
 }

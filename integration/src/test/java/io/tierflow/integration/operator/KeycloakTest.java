@@ -272,12 +272,14 @@ class KeycloakTest {
       assertThat(browser.findElement(By.id("sign-in-reason")).getText())
           .contains("has not started");
 
+      browser.get(nodeUrl + "/#/incidents?state=resolved");
       browser.findElement(By.id("log-in")).click();
       browser.findElement(By.id("username")).sendKeys("support");
       browser.findElement(By.id("password")).sendKeys(SECRET, Keys.ENTER);
 
-      waitUntil("the status is shown", () -> browser.findElement(By.id("dashboard")).isDisplayed());
-      assertThat(browser.getCurrentUrl()).isEqualTo(nodeUrl + "/");
+      waitUntil(
+          "the link's view is shown", () -> browser.findElement(By.id("incidents")).isDisplayed());
+      assertThat(browser.getCurrentUrl()).isEqualTo(nodeUrl + "/#/incidents?state=resolved");
       String script = "return JSON.parse(sessionStorage.getItem('tierflow-session')).token";
       String firstToken = String.valueOf(browser.executeScript(script));
       waitUntil("the token is renewed", () -> !firstToken.equals(browser.executeScript(script)));

@@ -116,6 +116,7 @@ public final class TestCluster implements AutoCloseable {
 
   public CamundaClient openClient(int nodeId) {
     return CamundaClient.newClientBuilder()
+        .restAddress(URI.create("http://127.0.0.1:" + (getGrpcPort(nodeId) + 1)))
         .grpcAddress(URI.create("http://127.0.0.1:" + getGrpcPort(nodeId)))
         .preferRestOverGrpc(false)
         .defaultRequestTimeout(TIMEOUT)

@@ -2,14 +2,18 @@ package io.tierflow.node.security;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.Status;
 import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.node.security.Authentication.Refusal;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,31 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
     this.tokens = tokens;
     this.jwtVerifier = jwtVerifier;
     this.auditLog = auditLog;
+  }
+
+  /**
+   * Tells the console whose token it has, and whether to offer changes.
+   *
+   * @param control null on a node without tokens
+   */
+  public static HttpRoute createIdentityRoute(@Nullable AccessControl control) {
+    return new HttpRoute(
+        "GET",
+        "/identity",
+        call -> {
+          ObjectNode view =
+              JsonNodeFactory.instance
+                  .objectNode()
+                  .put("name", "")
+                  .put("mayChangeInstances", control == null);
+          if (control != null
+              && control.authenticateCaller(call.getHeader("authorization"))
+                  instanceof Identity identity) {
+            view.put("name", Objects.requireNonNullElse(identity.name(), identity.subject()))
+                .put("mayChangeInstances", Permission.CHANGE_INSTANCES.isGrantedTo(identity));
+          }
+          call.respond(HttpReply.createJson(view));
+        });
   }
 
   @Override

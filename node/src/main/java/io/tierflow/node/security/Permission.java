@@ -64,7 +64,7 @@ enum Permission {
     return switch (path) {
       // Clients use /v2/status as a health check, and it has no body.
       case "/", "/health/live", "/health/ready", "/v2/status" -> OPEN;
-      case "/metrics", "/status", "/health/can-stop" -> READ_METRICS;
+      case "/metrics", "/status", "/identity", "/health/can-stop" -> READ_METRICS;
       default ->
           path.startsWith("/v2/")
               ? findForRest(method, path)

@@ -38,6 +38,11 @@ export const fetchLoginSettings = () => fetchDocument('assets/login.json');
 
 export const storeToken = token => writeItem(SESSION_KEY, { token });
 
+export function signOut() {
+  sessionStorage.removeItem(SESSION_KEY);
+  location.reload();
+}
+
 /** If a renewal fails, the token serves until the node refuses it. */
 export async function getToken() {
   const session = readItem(SESSION_KEY);
@@ -54,7 +59,9 @@ export async function getToken() {
 export async function startLogin() {
   const { issuer, clientId } = await fetchLoginSettings();
   const provider = await fetchDocument(`${issuer.replace(/\/$/, '')}/.well-known/openid-configuration`);
-  const attempt = { state: generateSecret(), verifier: generateSecret(), client: { clientId, tokenEndpoint: provider.token_endpoint } };
+  const attempt = {
+    state: generateSecret(), verifier: generateSecret(), hash: location.hash, client: { clientId, tokenEndpoint: provider.token_endpoint },
+  };
   writeItem(ATTEMPT_KEY, attempt);
   const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(attempt.verifier));
   const url = new URL(provider.authorization_endpoint);
@@ -76,7 +83,7 @@ export async function finishLogin() {
   if (!parameters.has('state')) return;
   const attempt = readItem(ATTEMPT_KEY);
   sessionStorage.removeItem(ATTEMPT_KEY);
-  history.replaceState(null, '', REDIRECT_URI);
+  history.replaceState(null, '', REDIRECT_URI + (attempt?.hash ?? ''));
   if (parameters.get('state') !== attempt?.state) throw new Error('this tab has not started it');
   if (parameters.has('error')) throw new Error(parameters.get('error_description') ?? parameters.get('error'));
   await requestTokens(attempt.client, {

@@ -1,9 +1,10 @@
-import { fetchJson } from './api.js';
+import { fetchJson, identity } from './api.js';
 import { createConsoleLink, renderCluster } from './cluster.js';
 import { createElement, formatTime, getElement, setChildren } from './dom.js';
-import { listIncidents, listNextIncidents, lookUpInstances } from './instances.js';
-import { fetchLoginSettings, finishLogin, startLogin, storeToken } from './login.js';
+import { fetchLoginSettings, finishLogin, signOut, startLogin, storeToken } from './login.js';
+import { createHref, openHref } from './router.js';
 import { recordTraffic, renderPlots } from './traffic.js';
+import { hideViews, showView } from './views.js';
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 const MAX_STATUS_AGE_MILLIS = 4000;
@@ -11,6 +12,7 @@ const MAX_STATUS_AGE_MILLIS = 4000;
 let knownNodes = [];
 let staleTimer = null;
 let isStale = false;
+let isSignedIn = false;
 
 function showHealth(tone, text, problems) {
   Object.assign(getElement('health'), { className: `badge ${tone}`, textContent: text });
@@ -30,8 +32,7 @@ function showStatus(status) {
   isStale = false;
   clearTimeout(staleTimer);
   staleTimer = setTimeout(showStale, MAX_STATUS_AGE_MILLIS, 'Stale', `No status has arrived since ${formatTime()}`);
-  if (getElement('dashboard').hidden) listIncidents();
-  Object.assign(getElement('dashboard'), { hidden: false, className: '' });
+  getElement('dashboard').className = '';
   knownNodes = status.nodes;
   const problems = [
     ...status.nodes.filter(node => ['DOWN', 'UNREACHABLE'].includes(node.state))
@@ -47,13 +48,15 @@ function showStatus(status) {
     showHealth(problems.length > 0 ? 'warn' : 'good', problems.length > 0 ? 'Degraded' : 'Healthy', problems);
   }
   renderCluster(status, recordTraffic(status, followsGap), followsGap);
-  renderPlots();
+  if (!getElement('dashboard').hidden) renderPlots();
 }
 
 function showSignIn(error) {
   clearTimeout(staleTimer);
   isStale = true;
-  getElement('dashboard').hidden = true;
+  isSignedIn = false;
+  hideViews();
+  getElement('session').hidden = true;
   getElement('sign-in').hidden = false;
   if (error.hasSentToken || error.isLoginFailure) {
     Object.assign(getElement('sign-in-reason'), { className: 'bad', textContent: error.message });
@@ -67,9 +70,18 @@ function showLoginFailure(error) {
   showSignIn({ message: `The login failed: ${error.message}`, isLoginFailure: true });
 }
 
+async function beginSession() {
+  Object.assign(identity, await fetchJson('identity'));
+  isSignedIn = true;
+  getElement('session').hidden = false;
+  Object.assign(getElement('sign-out'), { hidden: !identity.name, title: `Signed in as ${identity.name}` });
+  showView();
+}
+
 /** Repeats itself, except while the sign-in form is shown. */
 async function refreshStatus() {
   try {
+    if (!isSignedIn) await beginSession();
     if (!document.hidden) showStatus(await fetchJson('status'));
   } catch (error) {
     if (error.status === 401 || error.status === 403) return showSignIn(error);
@@ -85,14 +97,20 @@ function handleSubmit(formId, action) {
   });
 }
 
-handleSubmit('lookup', lookUpInstances);
+handleSubmit('search', () => openHref(createHref('search', { text: getElement('search-text').value })));
 handleSubmit('sign-in', () => {
   storeToken(getElement('token').value.trim());
   getElement('sign-in').reset();
   getElement('sign-in').hidden = true;
   refreshStatus();
 });
-getElement('refresh-incidents').addEventListener('click', () => listIncidents());
-getElement('more-incidents').addEventListener('click', listNextIncidents);
+addEventListener('hashchange', () => isSignedIn && showView());
+addEventListener('keydown', event => {
+  if (event.key === '/' && !event.target.matches('input, textarea, select')) {
+    event.preventDefault();
+    getElement('search-text').select();
+  }
+});
+getElement('sign-out').addEventListener('click', signOut);
 getElement('log-in').addEventListener('click', () => startLogin().catch(showLoginFailure));
 finishLogin().then(refreshStatus, showLoginFailure);

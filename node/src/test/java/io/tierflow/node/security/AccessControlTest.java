@@ -62,6 +62,7 @@ class AccessControlTest {
   @ParameterizedTest
   @CsvSource({
     "POST, /v2/incidents/search, READ_INSTANCES",
+    "GET, /identity, READ_METRICS",
     "POST, /v2/process-definitions/1/statistics/element-instances, READ_INSTANCES",
     "POST, /v2/process-definitions/statistics/process-instances, READ_INSTANCES",
     "POST, /v2/process-definitions/statistics/process-instances-by-version, READ_INSTANCES",
