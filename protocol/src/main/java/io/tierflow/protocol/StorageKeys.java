@@ -34,4 +34,9 @@ public final class StorageKeys {
   public static int getSlotOrNamespace(ByteString key) {
     return (key.byteAt(0) & 0xFF) << 8 | (key.byteAt(1) & 0xFF);
   }
+
+  /** Returns the byte that follows the slot or namespace, or 0 if the key ends before it. */
+  public static int getKind(ByteString key) {
+    return key.size() > 2 ? key.byteAt(2) & 0xFF : 0;
+  }
 }

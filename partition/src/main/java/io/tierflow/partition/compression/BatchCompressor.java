@@ -12,6 +12,7 @@ import io.tierflow.raft.store.StoreRecords;
  */
 public final class BatchCompressor {
   private final ValueEncoder encoder = ValueEncoder.createWithoutDictionary();
+  private final CompressionSampler sampler = new CompressionSampler();
 
   /** Returns the serialized batch with compressed values. */
   public ByteString serializeBatch(MutationBatch batch) {
@@ -30,10 +31,22 @@ public final class BatchCompressor {
   }
 
   private Mutation compressPut(Mutation put) {
+    ByteString value = put.getValue();
     if (StorageKeys.getSlotOrNamespace(put.getKey()) == StorageKeys.PARTITION_NAMESPACE) {
       return put;
     }
-    ByteString encoded = encoder.encodeValue(put.getValue());
+    boolean isSampled =
+        value.size() >= ValueEncoder.MIN_VALUE_BYTES
+            && value.size() <= Lz4Block.MAX_VALUE_BYTES
+            && !ValueFormat.hasMarker(value);
+    int kind = isSampled ? StorageKeys.getKind(put.getKey()) : 0;
+    if (isSampled && !sampler.shouldCompress(kind)) {
+      return put;
+    }
+    ByteString encoded = encoder.encodeValue(value);
+    if (isSampled) {
+      sampler.recordResult(kind, value.size(), encoded.size());
+    }
     return ValueFormat.hasMarker(encoded)
         ? Mutation.newBuilder().setKey(put.getKey()).setValue(encoded).build()
         : put;

@@ -1,0 +1,35 @@
+package io.tierflow.partition.compression;
+
+/**
+ * Decides for which kinds of records LZ4 is worth its time. That takes about as long as storing an
+ * eighth of the value on three replicas, so a kind whose recent values have shrunk by less is only
+ * sampled. See journal/leader-cost.md.
+ */
+final class CompressionSampler {
+  private static final int MIN_SAVING_DIVISOR = 8;
+  private static final int SAMPLE_INTERVAL = 16;
+
+  /** Bounds how long earlier values outweigh the recent ones. */
+  private static final int MAX_BALANCE_BYTES = 1_024;
+
+  private static final int KIND_COUNT = 256;
+
+  /** By how many bytes the recent values of each kind have missed the minimum saving. */
+  private final int[] deficitBytes = new int[KIND_COUNT];
+
+  private final int[] skippedCounts = new int[KIND_COUNT];
+
+  boolean shouldCompress(int kind) {
+    boolean isSkipped = deficitBytes[kind] > 0 && ++skippedCounts[kind] < SAMPLE_INTERVAL;
+    if (!isSkipped) {
+      skippedCounts[kind] = 0;
+    }
+    return !isSkipped;
+  }
+
+  void recordResult(int kind, int valueBytes, int compressedBytes) {
+    int missedBytes = valueBytes / MIN_SAVING_DIVISOR - (valueBytes - compressedBytes);
+    deficitBytes[kind] =
+        Math.clamp(deficitBytes[kind] + missedBytes, -MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
+  }
+}
