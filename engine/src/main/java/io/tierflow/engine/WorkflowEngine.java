@@ -47,7 +47,6 @@ import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.DefinitionKeys;
-import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.Deployment;
@@ -162,12 +161,16 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
-    if (!request.hasPublishMessage()
-        || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
-      executor.runTransaction(
-          transaction,
-          execution -> new RequestExecutor(execution, gateway, request).executeRequest());
-    }
+    executor.runTransaction(
+        transaction,
+        execution -> {
+          if (!request.hasPublishMessage()
+              || execution
+                  .getState()
+                  .tryLoadMailbox(request.getPublishMessage().getCorrelationKey())) {
+            new RequestExecutor(execution, gateway, request).executeRequest();
+          }
+        });
   }
 
   @Override
@@ -182,9 +185,14 @@ public final class WorkflowEngine implements Engine {
             Records.parseRecord(SlotCommand.parser(), payload),
             transaction.getTimeOffset().getMillis());
     String mailboxKey = SlotCommands.getMailboxKey(command);
-    if (mailboxKey.isEmpty() || tryLoadMailbox(transaction, mailboxKey)) {
-      executeAction(transaction, execution -> new SlotCommands(execution).executeCommand(command));
-    }
+    executor.runTransaction(
+        transaction,
+        execution -> {
+          if (mailboxKey.isEmpty() || execution.getState().tryLoadMailbox(mailboxKey)) {
+            new SlotCommands(execution).executeCommand(command);
+            execution.finishExecution();
+          }
+        });
   }
 
   @Override
@@ -331,10 +339,6 @@ public final class WorkflowEngine implements Engine {
     return outboxes.stream()
         .mapToLong(Outbox::getPurgeBoundMillis)
         .reduce(Math.min(host.getTimeMillis(), timerBoundMillis), Math::min);
-  }
-
-  private static boolean tryLoadMailbox(Transaction transaction, String correlationKey) {
-    return transaction.tryLoad(Mailbox.createStorageKey(transaction.getSlot(), correlationKey));
   }
 
   private DueIndex createDueIndex(RecordKind kind, BiConsumer<Execution, KeyValue> handler) {

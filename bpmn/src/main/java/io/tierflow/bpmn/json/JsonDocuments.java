@@ -110,12 +110,17 @@ public final class JsonDocuments {
 
   /** Returns the result of {@link #splitObject} for a document that is known to be valid. */
   public static List<JsonVariable> splitValidObject(byte[] document) {
-    int start = 0;
-    while (start < document.length && document[start] != '{') {
+    return splitValidObject(document, 0, document.length);
+  }
+
+  /** The same for the document from {@code offset} to {@code end} exclusive. */
+  public static List<JsonVariable> splitValidObject(byte[] document, int offset, int end) {
+    int start = offset;
+    while (start < end && document[start] != '{') {
       start++;
     }
     List<JsonVariable> variables = new ArrayList<>(4);
-    if (start < document.length) {
+    if (start < end) {
       for (JsonScanner properties = new JsonScanner(document, start); properties.advance(); ) {
         variables.add(new JsonVariable(properties.decodeName(), properties.copyValue()));
       }
@@ -183,7 +188,18 @@ public final class JsonDocuments {
 
   /** Returns {@code number} as a JSON number. */
   public static byte[] encodeLong(long number) {
-    return Long.toString(number).getBytes(UTF_8);
+    if (number < 0) {
+      return Long.toString(number).getBytes(UTF_8);
+    }
+    int digitCount = 1;
+    for (long rest = number; rest >= 10; rest /= 10) {
+      digitCount++;
+    }
+    byte[] digits = new byte[digitCount];
+    for (long rest = number; digitCount > 0; rest /= 10) {
+      digits[--digitCount] = (byte) ('0' + rest % 10);
+    }
+    return digits;
   }
 
   /** Returns the JSON value {@code null}. */

@@ -48,7 +48,8 @@ public final class JsonScanner {
   }
 
   public String decodeName() {
-    return decodeString(json, nameStart, nameEnd);
+    String name = NameCache.decodeName(json, nameStart + 1, nameEnd - nameStart - 2);
+    return name.indexOf('\\') < 0 ? name : decodeString(json, nameStart, nameEnd);
   }
 
   public int getValueStart() {

@@ -152,6 +152,12 @@ public final class TimerProgress {
   }
 
   public void onSettled(long instanceKey) {
+    if (stepsByInstanceKey.isEmpty()
+        && eventsByInstanceKey.isEmpty()
+        && namesByLongRunningKey.isEmpty()) {
+      // Only an instance with a step has a message count.
+      return;
+    }
     messageCountsByInstanceKey.remove(instanceKey);
     stepsByInstanceKey.remove(instanceKey);
     eventsByInstanceKey.remove(instanceKey);

@@ -27,15 +27,22 @@ public final class KeyBuilder {
 
   public KeyBuilder addLong(long value) {
     ensureCapacity(Long.BYTES);
-    for (int index = 0; index < Long.BYTES; index++) {
-      bytes[length + index] = (byte) (value >>> (Long.SIZE - Byte.SIZE * (index + 1)));
-    }
+    writeLong(value, bytes, length);
     length += Long.BYTES;
     return this;
   }
 
   /** Throws IllegalArgumentException for ill-formed text, which would alias another key. */
   public KeyBuilder addString(String text) {
+    int textLength = text.length();
+    if (textLength <= MAX_LITERAL_BYTES) {
+      ensureCapacity(1 + textLength);
+      if (Ascii.tryCopyText(text, bytes, length + 1)) {
+        bytes[length] = (byte) textLength;
+        length += 1 + textLength;
+        return this;
+      }
+    }
     return addBytes(UnicodeText.encodeUtf8(text));
   }
 
@@ -64,6 +71,13 @@ public final class KeyBuilder {
     byte[] end = Arrays.copyOf(bytes, last + 1);
     end[last]++;
     return new KeyRange(build(), ByteString.copyFrom(end));
+  }
+
+  /** Writes {@code value} in big-endian order. */
+  public static void writeLong(long value, byte[] target, int offset) {
+    for (int index = 0; index < Long.BYTES; index++) {
+      target[offset + index] = (byte) (value >>> (Long.SIZE - Byte.SIZE * (index + 1)));
+    }
   }
 
   /** Reads the number that {@link #addLong} wrote at {@code offset}. */

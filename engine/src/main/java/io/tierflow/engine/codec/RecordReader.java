@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.bpmn.json.NameCache;
 import io.tierflow.protocol.UnknownFormatException;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +108,12 @@ public final class RecordReader {
     return length == 0 ? "" : new String(array, advance(length), length, UTF_8);
   }
 
+  /** Like {@link #readString}, for text that many records have in common. */
+  public String readName() {
+    int length = readInt();
+    return length == 0 ? "" : NameCache.decodeName(array, advance(length), length);
+  }
+
   /** Returns an immutable list. */
   public List<String> readStrings() {
     int count = readInt();
@@ -124,7 +132,10 @@ public final class RecordReader {
   }
 
   public ByteString readByteString() {
-    return readSection().asByteString();
+    int length = readInt();
+    return length == 0
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(array, advance(length), length);
   }
 
   private int readVersion() {

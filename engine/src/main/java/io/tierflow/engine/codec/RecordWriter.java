@@ -118,8 +118,11 @@ public final class RecordWriter {
   }
 
   public void writeString(String text) {
-    if (text.isEmpty()) {
-      writeLong(0);
+    int textLength = text.length();
+    ensureCapacity(1 + textLength);
+    if (isSmall(textLength) && Ascii.tryCopyText(text, array, length + 1)) {
+      writeLong(textLength);
+      length += textLength;
     } else {
       writeByteArray(text.getBytes(UTF_8));
     }

@@ -9,6 +9,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.api.Transaction;
+import io.tierflow.protocol.ByteRange;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -51,7 +52,12 @@ public final class Records {
 
   /** Splits a variable document that the gateway has validated. */
   public static List<JsonVariable> splitVariables(ByteString document) {
-    return document.isEmpty() ? List.of() : JsonDocuments.splitValidObject(document.toByteArray());
+    if (document.isEmpty()) {
+      return List.of();
+    }
+    ByteRange range = ByteRange.of(document);
+    return JsonDocuments.splitValidObject(
+        range.array(), range.offset(), range.offset() + range.length());
   }
 
   public static ByteString joinVariables(Collection<JsonVariable> variables) {

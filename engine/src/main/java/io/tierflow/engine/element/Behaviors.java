@@ -29,6 +29,10 @@ public final class Behaviors {
   private Behaviors() {}
 
   public static Behavior getBehavior(FlowNode node) {
+    return node.getBehavior(Behavior.class, Behaviors::createBehavior);
+  }
+
+  private static Behavior createBehavior(FlowNode node) {
     return switch (node) {
       case FlowContainer container -> new ContainerBehavior(container);
       case StartEvent event -> new StartEventBehavior(event);

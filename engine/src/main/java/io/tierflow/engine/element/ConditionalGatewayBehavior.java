@@ -53,7 +53,8 @@ record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavio
     Expression condition = flow.getCondition();
     try {
       return condition == null
-          || condition.evaluateBoolean(element.getVariables(), execution.getCalendarMillis());
+          || condition.evaluateBoolean(
+              element.getVisibleVariables(), execution.getCalendarMillis());
     } catch (EvaluationException e) {
       throw new StepFailure(e);
     }

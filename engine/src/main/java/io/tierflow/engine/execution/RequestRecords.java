@@ -17,7 +17,6 @@ import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UpdateJob;
 import io.tierflow.runtime.KeyValue;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +54,10 @@ public final class RequestRecords {
   }
 
   public static ByteString encodeId(RequestId id) {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(id.getHigh()).putLong(id.getLow());
-    return UnsafeByteOperations.unsafeWrap(bytes.array());
+    byte[] bytes = new byte[2 * Long.BYTES];
+    KeyBuilder.writeLong(id.getHigh(), bytes, 0);
+    KeyBuilder.writeLong(id.getLow(), bytes, Long.BYTES);
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   public @Nullable Response findResponse(Transaction transaction, Request request) {

@@ -63,7 +63,7 @@ final class HeldCalls {
     /** Like {@link #answerCall}, for a response that depends only on committed state. */
     void answerCommittedCall(Response response) {
       if (endHold()) {
-        host.sendCommittedResponse(call.gateway(), addressResponse(call, response));
+        host.sendCommittedResponse(call.gateway(), call.addressResponse(response));
       }
     }
   }
@@ -96,13 +96,7 @@ final class HeldCalls {
   }
 
   void sendResponse(GatewayCall call, Response response) {
-    host.sendResponse(call.gateway(), addressResponse(call, response));
-  }
-
-  private static Response addressResponse(GatewayCall call, Response response) {
-    return response.getCallId() == call.callId()
-        ? response
-        : response.toBuilder().setCallId(call.callId()).build();
+    host.sendResponse(call.gateway(), call.addressResponse(response));
   }
 
   static Response createStatus(Response.Status status) {

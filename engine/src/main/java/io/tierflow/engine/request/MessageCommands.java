@@ -92,8 +92,10 @@ final class MessageCommands {
             .build();
       }
     }
+    // A response that is not stored has its call's id at once, which saves a copy.
     return Response.newBuilder()
         .setKey(execution.getCorrelator().publishMessage(channel, message))
+        .setCallId(isRecordedInLog() ? request.getCallId() : 0)
         .build();
   }
 

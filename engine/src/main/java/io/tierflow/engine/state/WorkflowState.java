@@ -1,5 +1,6 @@
 package io.tierflow.engine.state;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordSection;
@@ -44,11 +45,22 @@ public final class WorkflowState extends SlotRecords {
   /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
   public Mailbox getMailbox(String correlationKey) {
     Mailbox mailbox = mailboxes.findValue(correlationKey);
-    if (mailbox == null) {
-      mailbox = new Mailbox(this, correlationKey);
-      mailboxes.addEntry(correlationKey, mailbox);
+    return mailbox == null
+        ? loadMailbox(correlationKey, createMailboxKey(correlationKey))
+        : mailbox;
+  }
+
+  /**
+   * Loads the first mailbox of the transaction. Returns false if the transaction has missed it and
+   * must return at once. See {@link Transaction#tryLoad}.
+   */
+  public boolean tryLoadMailbox(String correlationKey) {
+    ByteString storageKey = createMailboxKey(correlationKey);
+    boolean isLoaded = getTransaction().tryLoad(storageKey);
+    if (isLoaded) {
+      loadMailbox(correlationKey, storageKey);
     }
-    return mailbox;
+    return isLoaded;
   }
 
   public Channel getChannel(ChannelRef ref) {
@@ -87,14 +99,18 @@ public final class WorkflowState extends SlotRecords {
 
   /** Returns the instance, which may have ended, or null. */
   public @Nullable Instance findInstance(InstanceRef ref) {
-    long key = ref.getInstanceKey();
+    return findInstance(ref.getInstanceKey(), ref.getMailboxKey());
+  }
+
+  /** The parameters are the fields of an {@link InstanceRef}. */
+  public @Nullable Instance findInstance(long key, String mailboxKey) {
     Instance instance = instances.findValue(key);
     if (instance != null) {
       return instance;
     }
-    if (!ref.getMailboxKey().isEmpty()) {
+    if (!mailboxKey.isEmpty()) {
       // An ended instance that waits for its successor has left the mailbox.
-      Mailbox mailbox = getMailbox(ref.getMailboxKey());
+      Mailbox mailbox = getMailbox(mailboxKey);
       Instance embedded = loadEmbedded(key, mailbox);
       return embedded == null && mailbox.mayHavePredecessor() ? readKeyRecord(key) : embedded;
     }
@@ -148,6 +164,16 @@ public final class WorkflowState extends SlotRecords {
       mailboxes.getValue(index).saveMailbox();
     }
     saveNewRecords();
+  }
+
+  private ByteString createMailboxKey(String correlationKey) {
+    return Mailbox.createStorageKey(getTransaction().getSlot(), correlationKey);
+  }
+
+  private Mailbox loadMailbox(String correlationKey, ByteString storageKey) {
+    Mailbox mailbox = new Mailbox(this, correlationKey, storageKey);
+    mailboxes.addEntry(correlationKey, mailbox);
+    return mailbox;
   }
 
   private @Nullable Instance readKeyRecord(long key) {

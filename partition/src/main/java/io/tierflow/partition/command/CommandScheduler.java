@@ -155,7 +155,7 @@ public final class CommandScheduler {
 
   private void startCommand(Command command) {
     Object orderingKey = command.orderingKey;
-    KeyQueue queue = orderingKey == null ? null : keyQueues.get(orderingKey);
+    KeyQueue queue = orderingKey == null || keyQueues.isEmpty() ? null : keyQueues.get(orderingKey);
     if (queue != null) {
       command.isBlocked = true;
       queue.addCommand(command);
@@ -195,8 +195,10 @@ public final class CommandScheduler {
 
   /** Returns false if the command was parked. */
   private boolean tryExecute(Command command) {
-    command.pinnedCells.forEach(StateOverlay.Cell::unpinCell);
-    command.pinnedCells = List.of();
+    if (!command.pinnedCells.isEmpty()) {
+      command.pinnedCells.forEach(StateOverlay.Cell::unpinCell);
+      command.pinnedCells = List.of();
+    }
     if (command.isAbandoned()) {
       return true;
     }

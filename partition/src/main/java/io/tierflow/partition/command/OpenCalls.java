@@ -15,11 +15,13 @@ public final class OpenCalls {
   /** One call, in its latest attempt. */
   static final class OpenCall {
     final GatewayId gateway;
+    private final CallKey key;
     private Request request;
     private long deadlineMillis;
 
     private OpenCall(GatewayId gateway, Request request, long deadlineMillis) {
       this.gateway = gateway;
+      this.key = createKey(gateway, request.getCallId());
       this.request = request;
       this.deadlineMillis = deadlineMillis;
     }
@@ -34,7 +36,19 @@ public final class OpenCalls {
     }
   }
 
-  private record CallKey(GatewayId gateway, long callNumber) {}
+  private record CallKey(GatewayId gateway, long callNumber) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof CallKey key
+          && key.callNumber == callNumber
+          && key.gateway.equals(gateway);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(callNumber) + gateway.nodeId();
+    }
+  }
 
   private final Map<CallKey, OpenCall> calls = new HashMap<>();
 
@@ -53,21 +67,20 @@ public final class OpenCalls {
 
   OpenCall addCall(GatewayId gateway, Request request, long deadlineMillis) {
     OpenCall call = new OpenCall(gateway, request, deadlineMillis);
-    CallKey key = createKey(gateway, request.getCallId());
-    if (key.callNumber() != 0) {
-      calls.put(key, call);
+    if (call.key.callNumber() != 0) {
+      calls.put(call.key, call);
     }
     return call;
   }
 
   /** Call when the transaction of {@code call} has succeeded, failed or been skipped. */
   void dequeueCall(OpenCall call) {
-    calls.remove(createKey(call.gateway, call.request.getCallId()), call);
+    calls.remove(call.key, call);
   }
 
   /** Keeps {@code call} open after its transaction. It replaces an earlier attempt's search. */
   void addSearch(OpenCall call) {
-    searches.put(createKey(call.gateway, call.request.getCallId()), call);
+    searches.put(call.key, call);
   }
 
   void onResponse(GatewayId gateway, long callId) {

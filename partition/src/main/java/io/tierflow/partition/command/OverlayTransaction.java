@@ -36,6 +36,8 @@ final class OverlayTransaction implements Transaction {
   private final PartitionCounters counters;
   private final Command command;
   private final int slot;
+  private final TimeOffset timeOffset;
+  private final long timeMillis;
   private final Consumer<Command> onMissResolved;
   private final @Nullable Function<Command, CommandResources> resources;
   private final List<StateOverlay.Cell> readCells = new ArrayList<>(2);
@@ -43,7 +45,7 @@ final class OverlayTransaction implements Transaction {
   /** In the order of their last writes. A range deletion is its own map key. */
   private SmallMap<Object, Mutation> lastMutationByKey = new SmallMap<>();
 
-  private final List<ByteString> prefetchKeys = new ArrayList<>(0);
+  private List<ByteString> prefetchKeys = List.of();
   private final List<Runnable> successActions = new ArrayList<>(2);
   private final WorkMeter workMeter = new WorkMeter();
   private long nextKeyCounter;
@@ -68,6 +70,8 @@ final class OverlayTransaction implements Transaction {
     this.counters = counters;
     this.command = command;
     this.slot = command.slot;
+    this.timeOffset = counters.timeOffsets.getOffset(slot);
+    this.timeMillis = counters.timeMillis + timeOffset.getMillis();
     this.onMissResolved = onMissResolved;
     this.nextKeyCounter = counters.nextKeyCounter;
   }
@@ -89,12 +93,12 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public long getTimeMillis() {
-    return counters.timeMillis + getTimeOffset().getMillis();
+    return timeMillis;
   }
 
   @Override
   public TimeOffset getTimeOffset() {
-    return counters.timeOffsets.getOffset(slot);
+    return timeOffset;
   }
 
   @Override
@@ -146,6 +150,7 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public void prefetchKey(ByteString key) {
+    prefetchKeys = prefetchKeys.isEmpty() ? new ArrayList<>() : prefetchKeys;
     prefetchKeys.add(key);
   }
 

@@ -5,6 +5,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.store.StoreRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses the values of one term's log entries, on the leader's event loop. Each value is
@@ -16,12 +17,15 @@ public final class BatchCompressor {
 
   /** Returns the serialized batch with compressed values. */
   public ByteString serializeBatch(MutationBatch batch) {
-    MutationBatch.Builder compressed = MutationBatch.newBuilder();
+    MutationBatch.Builder compressed = null;
     for (int index = 0; index < batch.getMutationsCount(); index++) {
-      Mutation mutation = batch.getMutations(index);
-      compressed.addMutations(mutation.hasValue() ? compressPut(mutation) : mutation);
+      Mutation replacement = compressValue(batch.getMutations(index));
+      if (replacement != null) {
+        compressed = compressed == null ? batch.toBuilder() : compressed;
+        compressed.setMutations(index, replacement);
+      }
     }
-    ByteString serialized = compressed.build().toByteString();
+    ByteString serialized = (compressed == null ? batch : compressed.build()).toByteString();
     encoder.recycleResults();
     return serialized;
   }
@@ -30,10 +34,12 @@ public final class BatchCompressor {
     return StoreRecords.parseBatch(serializeBatch(batch));
   }
 
-  private Mutation compressPut(Mutation put) {
+  /** Returns null if {@code put} stays as it is, or is no put. */
+  private @Nullable Mutation compressValue(Mutation put) {
     ByteString value = put.getValue();
-    if (StorageKeys.getSlotOrNamespace(put.getKey()) == StorageKeys.PARTITION_NAMESPACE) {
-      return put;
+    if (!put.hasValue()
+        || StorageKeys.getSlotOrNamespace(put.getKey()) == StorageKeys.PARTITION_NAMESPACE) {
+      return null;
     }
     boolean isSampled =
         value.size() >= ValueEncoder.MIN_VALUE_BYTES
@@ -41,7 +47,7 @@ public final class BatchCompressor {
             && !ValueFormat.hasMarker(value);
     int kind = isSampled ? StorageKeys.getKind(put.getKey()) : 0;
     if (isSampled && !sampler.shouldCompress(kind)) {
-      return put;
+      return null;
     }
     ByteString encoded = encoder.encodeValue(value);
     if (isSampled) {
@@ -49,6 +55,6 @@ public final class BatchCompressor {
     }
     return ValueFormat.hasMarker(encoded)
         ? Mutation.newBuilder().setKey(put.getKey()).setValue(encoded).build()
-        : put;
+        : null;
   }
 }

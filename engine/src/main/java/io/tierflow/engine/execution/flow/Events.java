@@ -25,7 +25,6 @@ import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.InstanceClock;
-import io.tierflow.engine.state.instance.VariableScope;
 import io.tierflow.engine.state.message.Channel;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,7 +57,7 @@ public final class Events {
   public void subscribeEvent(Element owner, FlowNode event, EventDefinition definition)
       throws StepFailure {
     long nowMillis = execution.getCalendarMillis();
-    VariableScope variables = owner.getVariables();
+
     switch (definition) {
       case EventDefinition.Message message -> {
         String correlationKey =
@@ -72,7 +71,8 @@ public final class Events {
       }
       case EventDefinition.Timer timer -> {
         TimerSchedule schedule =
-            StepFailure.evaluateOrFail(() -> timer.timer().evaluateSchedule(variables, nowMillis));
+            StepFailure.evaluateOrFail(
+                () -> timer.timer().evaluateSchedule(owner.getVisibleVariables(), nowMillis));
         startTimer(owner, new Timers(execution.getTransaction()).createTimer(event, schedule));
       }
       // Errors and escalations are looked up in the model when they are thrown.
@@ -85,7 +85,8 @@ public final class Events {
       throws StepFailure {
     String name;
     try {
-      name = expression.evaluateString(element.getVariables(), execution.getCalendarMillis());
+      name =
+          expression.evaluateString(element.getVisibleVariables(), execution.getCalendarMillis());
     } catch (EvaluationException e) {
       throw new StepFailure(e);
     }
@@ -204,7 +205,8 @@ public final class Events {
     try {
       return StepFailure.checkName(
           "correlation key",
-          expression.evaluateCorrelationKey(element.getVariables(), execution.getCalendarMillis()));
+          expression.evaluateCorrelationKey(
+              element.getVisibleVariables(), execution.getCalendarMillis()));
     } catch (EvaluationException e) {
       throw new StepFailure(e);
     }

@@ -375,7 +375,8 @@ public final class Interpreter {
   /** The outputs of a loop's instance must reach its own output element. */
   private static VariableScope getOutputScope(Element element) {
     boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
-    return (isLoopInstance || element.isRoot() ? element : element.getParent()).getVariables();
+    return (isLoopInstance || element.isRoot() ? element : element.getParent())
+        .getVisibleVariables();
   }
 
   private void runCompletion(Element element, Behavior behavior) throws StepFailure {

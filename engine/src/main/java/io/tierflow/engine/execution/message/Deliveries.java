@@ -134,7 +134,7 @@ final class Deliveries {
       sendOpened(subscriber);
       return;
     }
-    Instance instance = execution.getState().findInstance(subscriber.getInstance());
+    Instance instance = findInstance(subscriber);
     Subscription subscription =
         instance == null ? null : instance.findSubscription(subscriber.getKey());
     if (instance != null && subscription != null) {
@@ -253,7 +253,7 @@ final class Deliveries {
 
   private Outcome deliverLocally(
       MessageCursor cursor, Subscriber subscriber, BufferedMessage message) {
-    Instance instance = execution.getState().findInstance(subscriber.getInstance());
+    Instance instance = findInstance(subscriber);
     Subscription subscription =
         instance == null ? null : instance.findSubscription(subscriber.getKey());
     if (instance == null || subscription == null) {
@@ -425,6 +425,12 @@ final class Deliveries {
 
   private static boolean isLive(Subscriber subscriber, BufferedMessage message) {
     return message.getPosition() >= subscriber.getOpenPosition();
+  }
+
+  private @Nullable Instance findInstance(Subscriber subscriber) {
+    return execution
+        .getState()
+        .findInstance(subscriber.getRootInstanceKey(), subscriber.getMailboxKey());
   }
 
   private boolean isLocal(long subscriberKey) {

@@ -186,6 +186,17 @@ public final class Element {
     return variables;
   }
 
+  /**
+   * Returns the scope in which a lookup from this element starts, which may be an enclosing one.
+   */
+  public VariableScope getVisibleVariables() {
+    Element scope = this;
+    while (!scope.isProcess() && !scope.mayHaveVariables()) {
+      scope = scope.getParent();
+    }
+    return scope.getVariables();
+  }
+
   /** Requires that the element has a job. */
   public String getJobHeadersJson() {
     String evaluated = getDetails().getJob().getHeadersJson();

@@ -92,7 +92,7 @@ public final class Subscription {
 
   static Subscription decode(RecordReader reader, String mailboxKey) {
     long key = reader.readKey();
-    String name = reader.readString();
+    String name = reader.readName();
     int flags = reader.readInt();
     Subscription subscription =
         new Subscription(key, name, (flags & OWN_KEY_FLAG) == 0 ? mailboxKey : reader.readString());

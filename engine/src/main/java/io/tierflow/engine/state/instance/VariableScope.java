@@ -473,14 +473,7 @@ public final class VariableScope implements VariableLookup {
 
   /** Skips the scopes that certainly define no variable, apart from the process. */
   private @Nullable VariableScope findOuterScope() {
-    if (element.isProcess()) {
-      return null;
-    }
-    Element outer = element.getParent();
-    while (!outer.isProcess() && !outer.mayHaveVariables()) {
-      outer = outer.getParent();
-    }
-    return outer.getVariables();
+    return element.isProcess() ? null : element.getParent().getVisibleVariables();
   }
 
   private boolean definesVariable(String name) {

@@ -53,7 +53,7 @@ final class VariableTable {
     for (int index = 0; index < length; index++) {
       int code = reader.readInt();
       codes[index] = code;
-      names[index] = code == 0 ? reader.readString() : process.getReferencedVariableName(code - 1);
+      names[index] = code == 0 ? reader.readName() : process.getReferencedVariableName(code - 1);
       values[index] = reader.readByteArray();
     }
   }

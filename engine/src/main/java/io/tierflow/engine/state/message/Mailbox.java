@@ -57,10 +57,11 @@ public final class Mailbox {
   /** The names that this transaction has used. A name's index is its id in {@link #channels}. */
   private final List<String> channelNames = new ArrayList<>(2);
 
-  public Mailbox(SlotRecords state, String correlationKey) {
+  /** {@code storageKey} is the result of {@link #createStorageKey}. */
+  public Mailbox(SlotRecords state, String correlationKey, ByteString storageKey) {
     this.state = state;
     this.correlationKey = correlationKey;
-    this.storageKey = createStorageKey(state.getTransaction().getSlot(), correlationKey);
+    this.storageKey = storageKey;
     state.getBudget().chargeRead();
     ByteString bytes = state.getTransaction().get(storageKey);
     this.stored = bytes == null ? RecordSection.EMPTY : RecordSection.of(bytes);
@@ -278,7 +279,7 @@ public final class Mailbox {
   }
 
   private Channel decodeChannel(RecordReader reader) {
-    return new Channel(state, this, reader.readString(), reader);
+    return new Channel(state, this, reader.readName(), reader);
   }
 
   private int getChannelId(String name) {

@@ -54,6 +54,15 @@ public final class Subscriber {
         .build();
   }
 
+  public long getRootInstanceKey() {
+    return rootInstanceKey;
+  }
+
+  /** As in {@link InstanceRef}. */
+  public String getMailboxKey() {
+    return mailboxKey;
+  }
+
   /** Returns the key of the subscriber's process instance, which may be a called one. */
   public long getProcessInstanceKey() {
     return calledInstanceKey == 0 ? rootInstanceKey : calledInstanceKey;

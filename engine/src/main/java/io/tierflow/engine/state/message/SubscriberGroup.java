@@ -169,7 +169,7 @@ public final class SubscriberGroup {
   }
 
   public static SubscriberGroup decode(RecordReader reader) {
-    SubscriberGroup group = new SubscriberGroup(reader.readString());
+    SubscriberGroup group = new SubscriberGroup(reader.readName());
     group.firstSubscriberKey = reader.readKey();
     group.lastSubscriberKey = reader.readKey();
     group.cursor.decode(reader);
