@@ -64,3 +64,26 @@ The last row is a regression, whose cause was not traced. Probably the demand, 1
 - No setting refuses within 200 ms of the onset: a burst of 0.4 s must be queued, and looks the same until then.
 - I had planned to merge more of the gateway's limiters into this rule. Most of them bound memory by bytes, which a delay does not. `ConnectionDelay` measures a queue that no partition sees, and the reserve for
   starved slots decides who is admitted, not how many.
+
+## The established rate
+
+The guess above was right. A gateway has up to 0.4 s of work in flight before it has a backlog, so the peak rate had reached the capacity by then.
+Demand is now compared with an *established* rate, which follows the peak upward with a time constant of 1.5 s.
+
+| Option | Verdict |
+| --- | --- |
+| Freeze the peak while there is a backlog | Not built: the peak has risen before the backlog |
+| The peak of 3 to 6 s ago, in two buckets | Not built: for its first 6 s, a gateway would take every slowdown for a surge |
+| **A delayed average of the peak** | The expected failure passes, and no other test changes |
+
+Two more causes of late refusals were found on the way:
+
+- An overload that ended for a moment began again as a slowdown, with a new backlog of 3 s, because the peak was still that from before the loss. An overload now sets the peak to the rate that it shows.
+- At half the capacity, the backlog of `max-slowdown` takes 3 s to serve, and calls were refused after 2 s. The limit is now 3.5 s, so that loss refuses only on arrival. New calls are refused for up to 1.5 s longer in return.
+
+| Real processes, three nodes on 3 shared cores of a busy machine, scale 0.15 to 0.9, alternately | p99 / longest refusal, ms | Served per second |
+| --- | --- | --- |
+| Before | 78 / 192; 264 / 401 | 19,742; 19,096 |
+| After | 110 / 336; 81 / 250 | 18,727; 14,759 |
+
+Those runs show no harm, and no more: their step was steep enough for the old rule. The machine's other load doubled during the last one.

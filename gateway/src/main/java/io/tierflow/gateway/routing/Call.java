@@ -7,7 +7,6 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.CallIds;
-import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Request;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -112,13 +111,13 @@ final class Call {
 
   /**
    * Returns whether a backlog should skip this call: its client has gone, it has used most of its
-   * time and would miss its deadline in the leader's queue, or it has never been sent and has
-   * waited for longer than {@code maxWaitNanos}.
+   * time and has less than {@code answerNanos} left, or it has never been sent and has waited for
+   * longer than {@code maxWaitNanos}.
    */
-  boolean isObsolete(long nowNanos, long maxWaitNanos) {
+  boolean isObsolete(long nowNanos, long maxWaitNanos, long answerNanos) {
     long waitNanos = nowNanos - submittedNanos;
     return priority != Priority.COMPLETION
-        && (deadlineNanos - nowNanos < Math.min(waitNanos, 3 * CreditGrants.TARGET_DELAY_NANOS)
+        && (deadlineNanos - nowNanos < Math.min(waitNanos, answerNanos)
             || (waitNanos > maxWaitNanos && !hasAttempts() && !isResultWait())
             || (waitNanos >= RequestRouter.TICK_NANOS && callback.isCancelled()));
   }

@@ -44,6 +44,12 @@ final class CallQueue {
   private int slotBacklogCount;
 
   private int lastLimitedSlot;
+
+  // The times in the window of two successive attempts, answered or not, and the end of the later.
+  private long previousAttemptNanos;
+  private long lastAttemptNanos;
+  private long lastAttemptEndNanos;
+
   private int credit = CreditGrants.MIN_CREDIT;
   private long inheritedCreditEndNanos = Long.MIN_VALUE;
 
@@ -167,7 +173,7 @@ final class CallQueue {
     while (calls.hasNext() && window.callCount < credit && window.sizeBytes < MAX_WINDOW_BYTES) {
       Call call = calls.next();
       if (call.deadlineNanos <= nowNanos
-          || (hasBacklog && call.isObsolete(nowNanos, maxWaitNanos))) {
+          || (hasBacklog && call.isObsolete(nowNanos, maxWaitNanos, estimateAnswerNanos()))) {
         late.add(call);
       } else if (call.notBeforeNanos > nowNanos) {
         delayedSlots.set(call.getSlot());
@@ -214,11 +220,29 @@ final class CallQueue {
     return call.isInWindow;
   }
 
+  private void sampleAttempt(Call call) {
+    if (call.sentNanos >= lastAttemptEndNanos) {
+      lastAttemptEndNanos = context.getNanos();
+      previousAttemptNanos = lastAttemptNanos;
+      lastAttemptNanos = lastAttemptEndNanos - call.sentNanos;
+    }
+  }
+
+  /**
+   * Returns the time to allow for an answer. It doubles while attempts expire at the leader, whose
+   * queue may also hold work that no credit bounds. One stall does not raise it.
+   */
+  private long estimateAnswerNanos() {
+    return Math.max(
+        3 * CreditGrants.TARGET_DELAY_NANOS, 2 * Math.min(previousAttemptNanos, lastAttemptNanos));
+  }
+
   private void leaveWindow(Call call) {
     if (call.isInWindow) {
       call.isInWindow = false;
       if (!call.isSearch()) {
         window.removeCall(call);
+        sampleAttempt(call);
       }
       requireNonNull(concurrencyLimits.get(getLimitKey(call))).releaseCall();
       queueWaitingCalls(call);

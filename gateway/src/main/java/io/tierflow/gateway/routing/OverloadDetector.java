@@ -19,11 +19,14 @@ final class OverloadDetector {
   /** The shortest grace period. A burst arrives within fewer windows. */
   private static final int MIN_WINDOW_COUNT = 4;
 
-  /** Demand is new from this multiple of the highest recent rate, which noise does not reach. */
+  /** Demand is new from this multiple of the established rate, which noise does not reach. */
   private static final double NEW_DEMAND_FACTOR = 1.25;
 
   /** Much longer than a slowdown, during which unchanged demand must not come to look new. */
   private static final double PEAK_DECAY_SECONDS = 20;
+
+  /** The rate rises with a surge, up to the capacity, before the surge has built a backlog. */
+  private static final double ESTABLISHMENT_SECONDS = 1.5;
 
   /**
    * An overload ends after this long without a refusal, and the time for {@link #QUIET_CALL_COUNT}
@@ -53,8 +56,11 @@ final class OverloadDetector {
   /** The answers per second, smoothed over about two windows. With a backlog, the capacity. */
   private double rate;
 
-  /** The highest recent rate. */
+  /** The highest recent rate. An overload shows the capacity, and ends all earlier peaks. */
   private double peakRate;
+
+  /** Follows {@link #peakRate} downward at once, and upward with a delay. */
+  private double establishedRate;
 
   private long overloadEndNanos;
 
@@ -103,8 +109,14 @@ final class OverloadDetector {
     }
 
     rate = (rate + answerCount / seconds) / 2;
-    peakRate = Math.max(rate, peakRate * Math.exp(-seconds / PEAK_DECAY_SECONDS));
-    double knownRate = (hasRecentFailover ? 2 : NEW_DEMAND_FACTOR) * peakRate;
+    peakRate =
+        isOverloaded(nowNanos)
+            ? rate
+            : Math.max(rate, peakRate * Math.exp(-seconds / PEAK_DECAY_SECONDS));
+    establishedRate =
+        peakRate
+            - Math.max(0, peakRate - establishedRate) * Math.exp(-seconds / ESTABLISHMENT_SECONDS);
+    double knownRate = (hasRecentFailover ? 2 : NEW_DEMAND_FACTOR) * establishedRate;
     newDemandWindowCount = arrivalCount > knownRate * seconds ? newDemandWindowCount + 1 : 0;
     recordBacklog(backlogCount, seconds, nowNanos);
     windowStartNanos = nowNanos;

@@ -38,6 +38,9 @@ final class CoreFixture {
   /** If positive, the cluster takes this long per request, one at a time. */
   long serviceNanos;
 
+  /** Is added to the service of each request, and overlaps with that of the others. */
+  long queueDelayNanos;
+
   private final List<Network> endpoints = new ArrayList<>();
   private long busyUntilNanos;
   private long slowdownEndNanos;
@@ -56,9 +59,22 @@ final class CoreFixture {
       endpoints.add(
           attachProcess(
               new SimulatedProcess(scheduler, nodeId),
-              (from, envelope) -> serveBatch(receiverId, from, envelope.getRequests()),
+              (from, envelope) ->
+                  serveBatch(receiverId, from, dropExpiringRequests(envelope.getRequests())),
               peer -> {}));
     }
+  }
+
+  /** A leader drops a request without a response if its timeout ends in the queue. */
+  private RequestBatch dropExpiringRequests(RequestBatch batch) {
+    RequestBatch.Builder kept = batch.toBuilder();
+    for (int index = batch.getTimeoutsMillisCount() - 1; index >= 0; index--) {
+      long timeoutNanos = batch.getTimeoutsMillis(index) * 1_000_000L;
+      if (timeoutNanos > 0 && timeoutNanos < queueDelayNanos) {
+        kept.removeRequests(index);
+      }
+    }
+    return kept.build();
   }
 
   private void serveBatch(int nodeId, int gatewayNodeId, RequestBatch batch) {
@@ -73,7 +89,7 @@ final class CoreFixture {
       busyUntilNanos = startNanos + (long) (factor * serviceNanos * requests.size());
       cluster.queuedRequestCount += requests.size();
       scheduler.schedule(
-          busyUntilNanos - scheduler.getNowNanos(),
+          busyUntilNanos + queueDelayNanos - scheduler.getNowNanos(),
           () -> {
             cluster.queuedRequestCount -= requests.size();
             cluster.receiveBatch(nodeId, gatewayNodeId, part);
@@ -84,7 +100,7 @@ final class CoreFixture {
     } else if (batch.getQueriedCallIdsCount() > 0) {
       // Answered behind the queued requests, since a real leader does not report those as unknown.
       scheduler.schedule(
-          Math.max(0, busyUntilNanos - scheduler.getNowNanos()),
+          Math.max(0, busyUntilNanos - scheduler.getNowNanos()) + queueDelayNanos,
           () ->
               cluster.receiveBatch(
                   nodeId, gatewayNodeId, batch.toBuilder().clearRequests().build()));

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.core;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -155,7 +156,6 @@ class OverloadTest {
 
   /** The rate rises with the demand, but that is still far above what it was before the backlog. */
   @Test
-  @ExpectedFailure(message = "outcomes of the surge")
   void aSurgeToLittleAboveTheCapacityIsRefusedBeforeASlowdownWouldBe() {
     fixture.serviceNanos = 1_000_000_000 / 5_000;
     offerLoad(2, 4_000);
@@ -201,6 +201,33 @@ class OverloadTest {
     offerLoad(10, 3_000);
     assertThat(maxRefusalMillis).isLessThan(5);
     assertThat(maxLatencyMillis).isLessThan(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void theLossOfHalfTheCapacityIsRefusedOnArrival(int callsPerMillisecond) {
+    fixture.serviceNanos = 1_000_000_000 / 5_100;
+    offerLoad(callsPerMillisecond, 4_000);
+    fixture.slowDown(60_000, 2);
+    offerLoad(callsPerMillisecond, 12_000);
+
+    assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
+    assertThat(maxRefusalMillis).isLessThan(5);
+  }
+
+  /** Clients that back off end an overload for a moment. The capacity is still the same then. */
+  @Test
+  void anExcessThatReturnsAfterALossOfCapacityIsNoNewSlowdown() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    fixture.slowDown(60_000, 2.5);
+    offerLoad(4, 10_000);
+    offerLoad(1, 2_000);
+    counts.clear();
+
+    offerLoad(4, 1_000);
+
+    assertThat(counts).containsKey(Outcome.OVERLOADED);
   }
 
   /** The first seconds look like a stall, whose calls are queued. */
@@ -359,6 +386,36 @@ class OverloadTest {
     fixture.runMillis(2_000);
 
     assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  /** Commands between slots can fill a leader's queue, whatever the gateways send. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 6_000, 12_000})
+  void callsSucceedAtALeaderWithALongQueue(int queueDelayMillis) {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerOneCallPer10Millis(10_000);
+    fixture.queueDelayNanos = queueDelayMillis * 1_000_000L;
+    offerOneCallPer10Millis(20_000);
+    fixture.queueDelayNanos = 3_000_000_000L;
+    offerOneCallPer10Millis(40_000);
+    counts.clear();
+
+    offerOneCallPer10Millis(30_000);
+
+    assertThat(counts).containsKey(Outcome.OK).doesNotContainKey(Outcome.UNKNOWN);
+  }
+
+  private void offerOneCallPer10Millis(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += 10) {
+      core.submitRequest(
+          CoreFixture.createPublication(millis % 997, "m"),
+          10_000,
+          null,
+          result -> counts.merge(result.outcome(), 1, Integer::sum));
+      fixture.runMillis(10);
+      // The leader's job events keep a real link from being suspended.
+      core.onLeaderHint(requireNonNull(core.getLeader(1)));
+    }
   }
 
   @Test
