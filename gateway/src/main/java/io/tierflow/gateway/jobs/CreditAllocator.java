@@ -26,6 +26,9 @@ final class CreditAllocator {
    */
   static boolean allocateCredit(
       List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {
+    if (isSufficient(credits, capacity)) {
+      return false;
+    }
     List<JobSession.Credit> backlogged = new ArrayList<>();
     List<JobSession.Credit> standing = new ArrayList<>();
     credits.forEach(credit -> (credit.hasBacklog ? backlogged : standing).add(credit));
@@ -46,6 +49,18 @@ final class CreditAllocator {
     splitCapacity(newer, newerCapacity, false);
     splitCapacity(oldest, capacity - standingCapacity - newerCapacity, false);
     return false;
+  }
+
+  /** The common case, which needs no sorting: no credit is low, and their total fits. */
+  private static boolean isSufficient(List<JobSession.Credit> credits, long capacity) {
+    long totalUnused = 0;
+    for (JobSession.Credit credit : credits) {
+      if (credit.hasBacklog || 2 * credit.getUnusedCount() * credits.size() < capacity) {
+        return false;
+      }
+      totalUnused += credit.getUnusedCount();
+    }
+    return totalUnused <= capacity;
   }
 
   private static boolean splitCapacity(

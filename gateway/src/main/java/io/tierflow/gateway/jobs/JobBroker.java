@@ -69,6 +69,11 @@ public final class JobBroker {
   /** Whether any session may have to send or register in the next flush. */
   private boolean needsUpdate;
 
+  // The results of reviewSessions, which a mere change of a worker's capacity does not repeat.
+  private final List<JobSession> serving = new ArrayList<>();
+  private final Map<Subscription, List<JobSession.Credit>> servingCredits = new HashMap<>();
+  private long nextReviewNanos;
+
   private long tickCount;
 
   /** The ticks without a serving partition since one last confirmed a demand. */
@@ -242,7 +247,13 @@ public final class JobBroker {
     tickTimer.runWithin(TICK_NANOS);
   }
 
+  /** Call after any change of a session, or of the set of subscriptions. */
   private void requestUpdate() {
+    nextReviewNanos = 0;
+    requestAllocation();
+  }
+
+  private void requestAllocation() {
     needsUpdate = true;
     host.requestFlush();
   }
@@ -251,7 +262,7 @@ public final class JobBroker {
   void markChanged(Subscription subscription) {
     if (subscriptionsById.containsKey(subscription.id)) {
       changed.add(subscription);
-      requestUpdate();
+      requestAllocation();
     }
   }
 
@@ -478,29 +489,43 @@ public final class JobBroker {
       return;
     }
     long nowNanos = host.getNanos();
-    List<JobSession> serving = new ArrayList<>();
+    if (nowNanos >= nextReviewNanos) {
+      reviewSessions(nowNanos);
+    }
+    for (Subscription subscription : List.copyOf(changed)) {
+      subscription.dispatchJobs();
+      subscription.allocateCredit(servingCredits.computeIfAbsent(subscription, this::listCredits));
+      changed.remove(subscription);
+    }
+    for (JobSession session : serving) {
+      session.sendDemand(subscriptions.values(), nextSequence, serving.size(), nowNanos);
+    }
+    nextSequence++;
+    needsUpdate = !changed.isEmpty();
+  }
+
+  /** Finds the serving sessions, and renews their registrations if necessary. */
+  private void reviewSessions(long nowNanos) {
+    serving.clear();
+    servingCredits.clear();
+    nextReviewNanos = Long.MAX_VALUE;
     boolean hasRenewed = false;
     for (JobSession session : sessions.values()) {
       updateSessionActivity(session);
       if (session.isActive && session.isServing()) {
         serving.add(session);
         hasRenewed |= session.renewRegistration(nowNanos);
+        nextReviewNanos = Math.min(nextReviewNanos, session.getEarliestExpiryNanos());
       }
     }
     if (hasRenewed) {
       changed.addAll(subscriptions.values());
       subscriptions.values().forEach(Subscription::updateTotalMix);
     }
-    for (Subscription subscription : List.copyOf(changed)) {
-      subscription.dispatchJobs();
-      subscription.allocateCredit(
-          serving.stream().map(session -> session.getCredit(subscription)).toList());
-      changed.remove(subscription);
-    }
-    serving.forEach(session ->
-        session.sendDemand(subscriptions.values(), nextSequence, serving.size(), nowNanos));
-    nextSequence++;
-    needsUpdate = !changed.isEmpty();
+  }
+
+  private List<JobSession.Credit> listCredits(Subscription subscription) {
+    return serving.stream().map(session -> session.getCredit(subscription)).toList();
   }
 
   private void updateSessionActivity(JobSession session) {

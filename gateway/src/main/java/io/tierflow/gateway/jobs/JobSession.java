@@ -181,6 +181,11 @@ final class JobSession {
     return true;
   }
 
+  /** Before this time, {@link #renewRegistration} does not find the registration expired. */
+  long getEarliestExpiryNanos() {
+    return syncedNanos + MIN_REFRESH_NANOS + REGISTRATION_GRACE_NANOS;
+  }
+
   /** Passes the demand to the channel if an update was requested. */
   void sendDemand(
       Collection<Subscription> subscriptions, long sequence, int partitionCount, long nowNanos) {
