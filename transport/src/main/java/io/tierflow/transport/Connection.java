@@ -305,6 +305,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void startMessages(Peer verified) {
     handshakeTimer.cancel();
+    HighDescriptors.duplicateUntilClose(channel);
     network.onEstablished(this);
     peer = verified;
     verified.addConnection(this);

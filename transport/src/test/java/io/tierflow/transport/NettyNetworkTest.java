@@ -25,8 +25,13 @@ import io.tierflow.transport.TestNode.Received;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +66,30 @@ class NettyNetworkTest {
     assertThat(takeEvent(first.messages)).isEqualTo(new Received(2, HEARTBEAT));
     first.network.send(1, HEARTBEAT);
     assertThat(takeEvent(first.messages)).isEqualTo(new Received(1, HEARTBEAT));
+  }
+
+  @Test
+  void aConnectionHasAHighDescriptorUntilItIsClosed() throws Exception {
+    Set<String> earlier = listHighDescriptors();
+    first.addPeer(second);
+    first.network.send(2, HEARTBEAT);
+    takeEvent(second.messages);
+
+    assertThat(listHighDescriptors()).hasSize(earlier.size() + 2);
+
+    nodes.remove(first);
+    first.close();
+    assertThat(takeEvent(second.resets)).isOne();
+    assertThat(listHighDescriptors()).isSubsetOf(earlier);
+  }
+
+  private static Set<String> listHighDescriptors() throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors
+          .map(path -> path.getFileName().toString())
+          .filter(name -> Integer.parseInt(name) >= HighDescriptors.FIRST_DESCRIPTOR)
+          .collect(Collectors.toSet());
+    }
   }
 
   @Test
