@@ -1,5 +1,7 @@
 package io.tierflow.node.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.control.Arbiter;
 import io.tierflow.control.state.Groups;
 import io.tierflow.node.health.HealthMonitor;
@@ -25,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Spreads a node's replicas over its event loops. The first loop is the main one, which hosts
@@ -72,7 +73,7 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
   public void start() {
     if (!isStarted) {
       isStarted = true;
-      recoveredGroupIds.forEach(this::getLoop);
+      assignLoops(recoveredGroupIds);
       runOnAll(loop -> {
         loop.getReplicas().start(groupId -> loop.equals(loopByGroupId.get(groupId)));
         loop.getPartitions().start();
@@ -88,13 +89,14 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
       loop.getReplicas().setArbiterScope(arbiterScope);
       loop.getPartitions().onMetadata(updated);
     });
-    for (Group group : updated.getGroupsList()) {
-      // An assignment without a replica could not take its later rank into account.
-      boolean isLocal = loopByGroupId.containsKey(group.getGroupId()) || hasLocalReplica(group);
-      if (isLocal) {
-        reconcileGroup(group);
-      }
-    }
+    // An assignment without a replica could not take its later rank into account.
+    List<Group> localGroups =
+        updated.getGroupsList().stream()
+            .filter(
+                group -> loopByGroupId.containsKey(group.getGroupId()) || hasLocalReplica(group))
+            .toList();
+    assignLoops(localGroups.stream().map(Group::getGroupId).toList());
+    localGroups.forEach(this::reconcileGroup);
     droppedGroupIds = DroppedGroups.findIds(updated);
     loopByGroupId.keySet().forEach(this::retireIfDropped);
   }
@@ -211,45 +213,19 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
   }
 
   private ReplicaLoop getLoop(int groupId) {
-    return loopByGroupId.computeIfAbsent(groupId, this::selectLoop);
+    ReplicaLoop loop = loopByGroupId.get(groupId);
+    if (loop != null) {
+      return loop;
+    }
+    assignLoops(List.of(groupId));
+    return requireNonNull(loopByGroupId.get(groupId));
   }
 
-  /**
-   * Evens out the groups that this node is first to lead, then those that it would take over, and
-   * then all. A hash of the id does not: placement gives a node ids with a common stride.
-   */
-  private ReplicaLoop selectLoop(int groupId) {
-    Map<Integer, Integer> rankByGroupId = new HashMap<>();
-    metadata
-        .getGroupsList()
-        .forEach(group -> rankByGroupId.put(group.getGroupId(), getRank(group)));
-    int rank = rankByGroupId.getOrDefault(groupId, -1);
-    List<ReplicaLoop> candidates = getPartitionLoops();
-    int[] sameRankCounts = new int[candidates.size()];
-    int[] totalCounts = new int[candidates.size()];
-    loopByGroupId.forEach((otherId, loop) -> {
-      int index = candidates.indexOf(loop);
-      int otherRank = rankByGroupId.getOrDefault(otherId, -1);
-      if (index >= 0) {
-        sameRankCounts[index] += otherRank == rank ? 1 : 0;
-        totalCounts[index] += otherRank >= 0 ? 1 : 0;
-      }
-    });
-    return candidates.get(
-        IntStream.range(0, candidates.size())
-            .boxed()
-            .min(
-                Comparator.<Integer>comparingInt(index -> sameRankCounts[index])
-                    .thenComparingInt(index -> totalCounts[index]))
-            .orElseThrow());
-  }
-
-  /** Returns this node's index in the group's target, or -1. */
-  private int getRank(Group group) {
-    return group.getTarget().getReplicasList().stream()
-        .map(replica -> replica.getNodeId())
-        .toList()
-        .indexOf(nodeId);
+  private void assignLoops(List<Integer> groupIds) {
+    if (!loopByGroupId.keySet().containsAll(groupIds)) {
+      new LoopAssignment(nodeId, metadata)
+          .assignGroups(groupIds, getPartitionLoops(), loopByGroupId);
+    }
   }
 
   private boolean hasLocalReplica(Group group) {
