@@ -7,4 +7,4 @@ Without an answer, the overload detector never advanced, and the backlog stayed 
 
 **Fix.** The margin is twice the time that recent attempts have spent in flight, answered or not. It doubles while they expire, up to half of a call's timeout.
 
-**Test.** `OverloadTest.callsSucceedAtALeaderWithALongQueue`. Five versions of it passed without the fix: with one slot, fresh calls overtake the backlog, and a fake leader that answers expired calls keeps raising the credit.
+**Test.** `CapacityLossTest.callsSucceedAtALeaderWithALongQueue`. Five versions of it passed without the fix: with one slot, fresh calls overtake the backlog, and a fake leader that answers expired calls keeps raising the credit.

@@ -14,7 +14,6 @@ import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.protocol.schema.WorkerMix;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +56,7 @@ public final class JobBroker {
   private final Map<Integer, JobSession> sessions = new TreeMap<>();
   private final Map<JobSelection, Subscription> subscriptions = new LinkedHashMap<>();
   private final Map<Long, Subscription> subscriptionsById = new HashMap<>();
+  private final ServingSessions serving = new ServingSessions();
   private final Set<Subscription> changed = new LinkedHashSet<>();
   private long lastSubscriptionId;
   private long excessNameBytes;
@@ -68,11 +68,6 @@ public final class JobBroker {
 
   /** Whether any session may have to send or register in the next flush. */
   private boolean needsUpdate;
-
-  // The results of reviewSessions, which a mere change of a worker's capacity does not repeat.
-  private final List<JobSession> serving = new ArrayList<>();
-  private final Map<Subscription, List<JobSession.Credit>> servingCredits = new HashMap<>();
-  private long nextReviewNanos;
 
   private long tickCount;
 
@@ -249,7 +244,7 @@ public final class JobBroker {
 
   /** Call after any change of a session, or of the set of subscriptions. */
   private void requestUpdate() {
-    nextReviewNanos = 0;
+    serving.requestReview();
     requestAllocation();
   }
 
@@ -489,43 +484,18 @@ public final class JobBroker {
       return;
     }
     long nowNanos = host.getNanos();
-    if (nowNanos >= nextReviewNanos) {
-      reviewSessions(nowNanos);
-    }
-    for (Subscription subscription : List.copyOf(changed)) {
-      subscription.dispatchJobs();
-      subscription.allocateCredit(servingCredits.computeIfAbsent(subscription, this::listCredits));
-      changed.remove(subscription);
-    }
-    for (JobSession session : serving) {
-      session.sendDemand(subscriptions.values(), nextSequence, serving.size(), nowNanos);
-    }
-    nextSequence++;
-    needsUpdate = !changed.isEmpty();
-  }
-
-  /** Finds the serving sessions, and renews their registrations if necessary. */
-  private void reviewSessions(long nowNanos) {
-    serving.clear();
-    servingCredits.clear();
-    nextReviewNanos = Long.MAX_VALUE;
-    boolean hasRenewed = false;
-    for (JobSession session : sessions.values()) {
-      updateSessionActivity(session);
-      if (session.isActive && session.isServing()) {
-        serving.add(session);
-        hasRenewed |= session.renewRegistration(nowNanos);
-        nextReviewNanos = Math.min(nextReviewNanos, session.getEarliestExpiryNanos());
-      }
-    }
-    if (hasRenewed) {
+    if (serving.reviewIfDue(sessions.values(), this::updateSessionActivity, nowNanos)) {
       changed.addAll(subscriptions.values());
       subscriptions.values().forEach(Subscription::updateTotalMix);
     }
-  }
-
-  private List<JobSession.Credit> listCredits(Subscription subscription) {
-    return serving.stream().map(session -> session.getCredit(subscription)).toList();
+    for (Subscription subscription : List.copyOf(changed)) {
+      subscription.dispatchJobs();
+      subscription.allocateCredit(serving.getCredits(subscription));
+      changed.remove(subscription);
+    }
+    serving.sendDemands(subscriptions.values(), nextSequence, nowNanos);
+    nextSequence++;
+    needsUpdate = !changed.isEmpty();
   }
 
   private void updateSessionActivity(JobSession session) {

@@ -1,6 +1,5 @@
 package io.tierflow.gateway.core;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,47 +17,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class OverloadTest {
-  private final CoreFixture fixture = new CoreFixture(1, 2);
-  private GatewayCore core = fixture.addGateway();
-  private final Map<Outcome, Integer> counts = new TreeMap<>();
-  private long maxLatencyMillis;
-  private long maxRefusalMillis;
-
-  @BeforeEach
-  void skipRequestRecords() {
-    fixture.cluster.isRecordingRequests = false;
-  }
-
-  private void offerLoad(int callsPerMillisecond, int durationMillis) {
-    Request request = CoreFixture.createPublication(0, "m");
-    for (int millis = 0; millis < durationMillis; millis++) {
-      long startMillis = fixture.getTimeMillis();
-      for (int index = 0; index < callsPerMillisecond; index++) {
-        core.submitRequest(
-            request,
-            10_000,
-            null,
-            result -> {
-              counts.merge(result.outcome(), 1, Integer::sum);
-              long latencyMillis = fixture.getTimeMillis() - startMillis;
-              maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
-              maxRefusalMillis = Math.max(maxRefusalMillis, result.isOk() ? 0 : latencyMillis);
-            });
-      }
-      fixture.runMillis(1);
-    }
-  }
-
+class OverloadTest extends OfferedLoadTestBase {
   private List<Outcome> submitAndWait(Request... requests) {
     Outcome[] outcomes = new Outcome[requests.length];
     for (int index = 0; index < requests.length; index++) {
@@ -201,33 +167,6 @@ class OverloadTest {
     offerLoad(10, 3_000);
     assertThat(maxRefusalMillis).isLessThan(5);
     assertThat(maxLatencyMillis).isLessThan(600);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5})
-  void theLossOfHalfTheCapacityIsRefusedOnArrival(int callsPerMillisecond) {
-    fixture.serviceNanos = 1_000_000_000 / 5_100;
-    offerLoad(callsPerMillisecond, 4_000);
-    fixture.slowDown(60_000, 2);
-    offerLoad(callsPerMillisecond, 12_000);
-
-    assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
-    assertThat(maxRefusalMillis).isLessThan(5);
-  }
-
-  /** Clients that back off end an overload for a moment. The capacity is still the same then. */
-  @Test
-  void anExcessThatReturnsAfterALossOfCapacityIsNoNewSlowdown() {
-    fixture.serviceNanos = 1_000_000_000 / 5_000;
-    offerLoad(4, 4_000);
-    fixture.slowDown(60_000, 2.5);
-    offerLoad(4, 10_000);
-    offerLoad(1, 2_000);
-    counts.clear();
-
-    offerLoad(4, 1_000);
-
-    assertThat(counts).containsKey(Outcome.OVERLOADED);
   }
 
   /** The first seconds look like a stall, whose calls are queued. */
@@ -386,36 +325,6 @@ class OverloadTest {
     fixture.runMillis(2_000);
 
     assertThat(counts).containsOnlyKeys(Outcome.OK);
-  }
-
-  /** Commands between slots can fill a leader's queue, whatever the gateways send. */
-  @ParameterizedTest
-  @ValueSource(ints = {3_000, 6_000, 12_000})
-  void callsSucceedAtALeaderWithALongQueue(int queueDelayMillis) {
-    fixture.serviceNanos = 1_000_000_000 / 5_000;
-    offerOneCallPer10Millis(10_000);
-    fixture.queueDelayNanos = queueDelayMillis * 1_000_000L;
-    offerOneCallPer10Millis(20_000);
-    fixture.queueDelayNanos = 3_000_000_000L;
-    offerOneCallPer10Millis(40_000);
-    counts.clear();
-
-    offerOneCallPer10Millis(30_000);
-
-    assertThat(counts).containsKey(Outcome.OK).doesNotContainKey(Outcome.UNKNOWN);
-  }
-
-  private void offerOneCallPer10Millis(int durationMillis) {
-    for (int millis = 0; millis < durationMillis; millis += 10) {
-      core.submitRequest(
-          CoreFixture.createPublication(millis % 997, "m"),
-          10_000,
-          null,
-          result -> counts.merge(result.outcome(), 1, Integer::sum));
-      fixture.runMillis(10);
-      // The leader's job events keep a real link from being suspended.
-      core.onLeaderHint(requireNonNull(core.getLeader(1)));
-    }
   }
 
   @Test
