@@ -109,7 +109,8 @@ final class LocalAudit implements Callable<Integer> {
             ? selectedFaults
             : Stream.of(Fault.values()).filter(fault -> fault.isPossible(nodeCount)).toList();
     if (!faults.stream().allMatch(fault -> fault.isPossible(nodeCount))) {
-      throw new IllegalArgumentException("The faults TAKEOVER* need --nodes of at least 5");
+      throw new IllegalArgumentException(
+          "The faults TAKEOVER* and OVERLAPPING_OUTAGES need --nodes of at least 5");
     }
     if (faults.contains(Fault.STEP_CLOCKS) && !Files.exists(libfaketime)) {
       throw new IllegalArgumentException(

@@ -25,11 +25,13 @@ public enum Fault {
   REBOOT,
   TAKEOVER,
   TAKEOVER_AND_WIPE,
-  TAKEOVER_AND_ROLL_BACK;
+  TAKEOVER_AND_ROLL_BACK,
+  OVERLAPPING_OUTAGES;
 
   public boolean isPossible(int nodeCount) {
     return switch (this) {
-      case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK -> nodeCount >= 5;
+      case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK, OVERLAPPING_OUTAGES ->
+          nodeCount >= 5;
       default -> true;
     };
   }

@@ -29,6 +29,8 @@ public final class FaultInjector {
   /** Exceeds the 10 s after which a group stops waiting for a silent voter. */
   private static final long LONG_OUTAGE_MILLIS = 20_000;
 
+  private static final int OUTAGE_COUNT = 8;
+
   private static final Duration DUPLICATE_EXIT_TIMEOUT = Duration.ofSeconds(40);
 
   /** Steps of at most 1 s are followed, so they are not among these. */
@@ -139,6 +141,7 @@ public final class FaultInjector {
       case RESTART_WHILE_DOWN -> restartWhileDown(victimId, otherId);
       case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK ->
           takeOver(fault, victimId, otherId);
+      case OVERLAPPING_OUTAGES -> overlapOutages(victimId);
       default -> injectProcessFault(fault, victimId, otherId);
     }
   }
@@ -272,6 +275,35 @@ public final class FaultInjector {
     cluster.startNodes();
   }
 
+  /** Each outage begins within 2 s of the previous one's end, so takeovers follow each other. */
+  private void overlapOutages(int firstId) throws IOException, InterruptedException {
+    int downId = firstId;
+    Action recovery = beginOutage(downId);
+    for (int count = 0; count < OUTAGE_COUNT; count++) {
+      sleepBetween(1000, 6000);
+      downId = (downId + random.nextInt(1, allNodeIds.size())) % allNodeIds.size();
+      Action nextRecovery = beginOutage(downId);
+      sleepBetween(0, 2000);
+      recovery.run();
+      recovery = nextRecovery;
+    }
+    recovery.run();
+  }
+
+  /** Kills, pauses or isolates the node, and returns the action that ends that. */
+  private Action beginOutage(int nodeId) throws IOException, InterruptedException {
+    String kind = List.of("KILL", "STOP", "CUT", "CUT").get(random.nextInt(4));
+    System.err.printf("  %s %s of node %d%n", Instant.now(), kind, nodeId);
+    if (kind.equals("CUT")) {
+      cluster.getLinks().setIsolated(nodeId, true);
+      return () -> cluster.getLinks().setIsolated(nodeId, false);
+    }
+    cluster.signalNodes(kind, List.of(nodeId));
+    return kind.equals("KILL")
+        ? () -> cluster.startNode(nodeId)
+        : () -> cluster.signalNodes("CONT", List.of(nodeId));
+  }
+
   private void injectProcessFault(Fault fault, int victimId, int otherId)
       throws IOException, InterruptedException {
     List<Integer> victim = List.of(victimId);
@@ -304,7 +336,13 @@ public final class FaultInjector {
     cluster.startNodes();
   }
 
+  /** The background delays end last, because they can keep a node degraded for good. */
   private ClusterStatus waitUntilHealthy() throws IOException, InterruptedException {
+    ClusterStatus status = waitUntil(candidate -> candidate.omitDegradedNodes().isHealthy());
+    if (status.isHealthy()) {
+      return status;
+    }
+    cluster.getLinks().healLinks();
     return waitUntil(ClusterStatus::isHealthy);
   }
 

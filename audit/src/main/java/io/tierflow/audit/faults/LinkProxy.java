@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +33,7 @@ final class LinkProxy implements AutoCloseable {
   private record Chunk(byte[] bytes, long arrivalNanos) {}
 
   private final Map<Link, Long> delayMillisByLink = new ConcurrentHashMap<>();
+  private final Set<Integer> isolatedIds = ConcurrentHashMap.newKeySet();
   private final List<ServerSocket> listeners = new ArrayList<>();
 
   static String getProxyHost(int dialerId, int targetId) {
@@ -51,7 +53,23 @@ final class LinkProxy implements AutoCloseable {
     delayMillisByLink.put(new Link(sourceId, targetId), delayMillis);
   }
 
+  /** Cuts all links from and to the node, or gives them their delays again. */
+  void setIsolated(int nodeId, boolean isIsolated) {
+    if (isIsolated) {
+      isolatedIds.add(nodeId);
+    } else {
+      isolatedIds.remove(nodeId);
+    }
+  }
+
+  private long getDelayMillis(Link link) {
+    return isolatedIds.contains(link.sourceId()) || isolatedIds.contains(link.targetId())
+        ? CUT
+        : delayMillisByLink.getOrDefault(link, 0L);
+  }
+
   void healLinks() {
+    isolatedIds.clear();
     delayMillisByLink.clear();
   }
 
@@ -117,7 +135,7 @@ final class LinkProxy implements AutoCloseable {
   private boolean awaitDelay(Chunk chunk, Link link) throws InterruptedException {
     while (true) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - chunk.arrivalNanos());
-      long remainingMillis = delayMillisByLink.getOrDefault(link, 0L) - elapsedMillis;
+      long remainingMillis = getDelayMillis(link) - elapsedMillis;
       if (remainingMillis <= 0) {
         return chunk.bytes().length > 0;
       }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of {@code GET /status} that the audit uses. */
@@ -71,8 +72,16 @@ public record ClusterStatus(
     String prefix =
         "The link between nodes %d and %d is cut"
             .formatted(Math.min(firstNodeId, secondNodeId), Math.max(firstNodeId, secondNodeId));
+    return omitProblems(problem -> problem.startsWith(prefix));
+  }
+
+  public ClusterStatus omitDegradedNodes() {
+    return omitProblems(problem -> problem.matches("Node \\d+ is degraded:.*"));
+  }
+
+  private ClusterStatus omitProblems(Predicate<String> condition) {
     List<JsonNode> otherProblems =
-        problems.stream().filter(problem -> !problem.asText().startsWith(prefix)).toList();
+        problems.stream().filter(problem -> !condition.test(problem.asText())).toList();
     return new ClusterStatus(
         control, nodes, partitions, operations, otherProblems, slotMap, slotMoves);
   }
