@@ -33,6 +33,12 @@ final class RecordingOptions {
   double tasksPerSecond = 2;
 
   @Option(
+      names = "--repair-percent",
+      description =
+          "The share of messages that race with a modification or migration. Default: ${DEFAULT-VALUE}.")
+  double repairPercent = 3;
+
+  @Option(
       names = "--workers",
       description = "Workers, each with its own connection. Default: ${DEFAULT-VALUE}.")
   int workerCount = 20;
@@ -62,6 +68,7 @@ final class RecordingOptions {
         messagesPerSecond,
         racesPerSecond,
         tasksPerSecond,
+        repairPercent,
         workerCount,
         jobTimeout,
         drainTimeout);

@@ -43,6 +43,12 @@ record RejectionChecks(CaseHistory history, Report report) {
       // A failure of a job whose lease has expired is a legitimate FAILED_PRECONDITION.
       case FAIL -> !isNotFound || mayJobHaveEnded(rejection);
       case READ, SET_VARIABLES -> isNotFound && history.mayHaveEndedBefore(endMicros);
+      case MIGRATE -> isNotFound && history.mayHaveEndedBefore(endMicros);
+      // The wait that it names is not active while its loop runs a job.
+      case MODIFY ->
+          isNotFound
+              ? history.mayHaveEndedBefore(endMicros)
+              : rejection.getDetail().startsWith("FAILED_PRECONDITION");
       // All attempts have one idempotency key, so none explains the rejection of another.
       case CANCEL ->
           isNotFound && mayBeAppliedBefore(history.getEvents(Kind.COMPLETE, Step.CLOSE), endMicros);

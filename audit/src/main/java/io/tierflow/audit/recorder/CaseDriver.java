@@ -93,6 +93,10 @@ final class CaseDriver {
     for (int remainingCount = random.nextInt(2 * MEAN_MESSAGE_COUNT - 4);
         remainingCount > 0 && !session.isDraining;
         remainingCount--) {
+      if (Session.drawPercent(session.settings.repairPercent())) {
+        session.startTask(
+            () -> new Repairs(session, caller).repairInstance(caseId, creation.getInstanceKey()));
+      }
       publishMessage(selectLoop(), Session.drawPercent(8) ? "JOB" : "WAIT");
       if (Session.drawPercent(0.3)) {
         publishFeed();

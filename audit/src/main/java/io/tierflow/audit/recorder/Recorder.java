@@ -63,6 +63,11 @@ public final class Recorder {
 
   /** Deploys the models, retrying for about two minutes. */
   public void deployModels() throws IOException {
+    if (session.settings.repairPercent() > 0) {
+      deployResources(
+          DeployResourceRequest.newBuilder()
+              .addResources(Repairs.loadShiftedLedger(session.runId)));
+    }
     var request = DeployResourceRequest.newBuilder();
     for (String name :
         List.of("ledger.bpmn", "timer.bpmn", "signal.bpmn", "race.bpmn", "stock.bpmn")) {
@@ -71,11 +76,21 @@ public final class Recorder {
     if (session.settings.tasksPerSecond() > 0) {
       request.addResources(DeploymentDriver.loadModel("task.bpmn", session.runId, 0));
     }
+    deployResources(request);
+  }
+
+  private void deployResources(DeployResourceRequest.Builder request) throws IOException {
     while (true) {
       try {
         GatewayGrpc.newBlockingStub(gateways.getChannel(gateways.selectGateway()))
             .withDeadlineAfter(20, TimeUnit.SECONDS)
-            .deployResource(request.build());
+            .deployResource(request.build())
+            .getDeploymentsList()
+            .stream()
+            .filter(deployment -> deployment.getProcess().getBpmnProcessId().startsWith("ledger"))
+            .forEach(deployment ->
+                session.ledgerDefinitionKeys.add(
+                    deployment.getProcess().getProcessDefinitionKey()));
         return;
       } catch (StatusRuntimeException exception) {
         if (Caller.classifyFailure(exception) == Outcome.REJECTED

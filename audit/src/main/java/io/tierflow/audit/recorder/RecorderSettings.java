@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * @param addresses gRPC addresses; each node's HTTP port is the next one
  * @param duplicateAddresses gRPC addresses at which duplicates of nodes run at times
  * @param tasksPerSecond may be 0
+ * @param repairPercent the share of ledger messages that race with a modification or migration
  * @param drainTimeout how long instances may take to end once the load stops
  */
 public record RecorderSettings(
@@ -16,6 +17,7 @@ public record RecorderSettings(
     double messagesPerSecond,
     double racesPerSecond,
     double tasksPerSecond,
+    double repairPercent,
     int workerCount,
     Duration jobTimeout,
     Duration drainTimeout) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,6 +31,9 @@ final class Session {
 
   /** By case id: the latest job of a race case that is open, or 0. */
   final Map<Integer, Long> raceJobKeys = new ConcurrentHashMap<>();
+
+  /** The versions of ledger.bpmn, between which instances migrate. */
+  final List<Long> ledgerDefinitionKeys = new CopyOnWriteArrayList<>();
 
   /** The first exception of any client. It fails the check. */
   volatile @Nullable String failure;

@@ -98,6 +98,7 @@ class RollingUpgradeTest {
                 100,
                 3,
                 0,
+                0,
                 6,
                 Duration.ofSeconds(5),
                 Duration.ofMinutes(3)),
