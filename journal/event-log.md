@@ -90,9 +90,19 @@ A node with `search-database` connects itself, on the two threads that would rea
 `EventSimulationTest` compares what restarting consumers got with the pages in committed entries. Of five rule removals (`events-*`), twelve random seeds detected three. An answer before the commit and
 an unmerged header passed them all, and each got a scripted test.
 
+## A job's worker
+
+The engine leases a job to a gateway, which chooses the worker, and a result has only the job's key.
+
+| Option | Outcome |
+| --- | --- |
+| The name in the subscription | Workers with a name each would have a subscription each, of which a node allows 2,000 |
+| The delivering gateway adds it to the result | Behind a load balancer, most results pass another gateway |
+| Deliver only after the name has committed | Exact, but it adds a commit to each job's latency for the sake of its history |
+| **The gateway reports it beside the delivery** | Chosen. One more command per job, from the level `elements` on. A result through another gateway can overtake it, and the name is then empty, but never another's |
+
 ## Not done
 
 - The audit does not read events. `ExportTest` compares with its own client's record instead.
-- Jobs have no `worker`, since the engine does not store it. A job whose error is caught by a scope that takes several transactions to remove has `CANCELED` after `ERROR_THROWN`.
-- Modification and migration must call `recordOperation`, and emit `MIGRATED`.
-- The consistent searches of incidents and user tasks still count only their page. `POST /process-instances/{key}/incidents/search` and `$like` for definitions are missing.
+- A job whose error is caught by a scope that takes several transactions to remove has `CANCELED` after `ERROR_THROWN`.
+- The consistent searches of incidents and user tasks still count only their page.

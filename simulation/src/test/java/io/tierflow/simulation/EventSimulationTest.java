@@ -173,6 +173,34 @@ class EventSimulationTest {
   }
 
   @Test
+  void deletionOfALaggingConsumerFreesItsEventsAcrossLeaderChanges() {
+    Scenario scenario = new Scenario(9, 3, 2);
+    observeEvents(scenario, HistorySettings.newBuilder().setEventRetentionMillis(1));
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    scenario.runForMillis(6_000);
+    consumer.setPaused(true);
+    scenario.startLoad(10).runForMillis(11_000);
+    assertThat(getStoredBytes(scenario)).isPositive();
+
+    for (int groupId : List.of(1, Scenario.CONTROL_GROUP_ID)) {
+      Machine leader = scenario.getLeader(groupId);
+      leader.stop(Termination.KILL);
+      if (groupId == 1) {
+        scenario.submitOperation(
+            ControlRequest.newBuilder()
+                .setHistory(HistoryOperation.newBuilder().setDeleteConsumer("sink")));
+      }
+      leader.start();
+      scenario.runForMillis(3_000);
+    }
+    scenario.finishAndVerify();
+
+    scenario.cluster.waitUntil(
+        "the deletion", () -> getStoredBytes(scenario) == 0, Scenario.TIMEOUT);
+    assertThat(scenario.cluster.getNewestMetadata().getHistory().getConsumersList()).isEmpty();
+  }
+
+  @Test
   void retainsUnreadEventsBeyondTheirRetention() {
     Scenario scenario = new Scenario(3, 3, 2);
     CommittedEvents committed =

@@ -109,6 +109,7 @@ final class EventDescriptions {
         .setElementId(limitText(element.getNode().getId()))
         .setType(job.getType())
         .setRetries(job.getRetries())
+        .setWorker(job.getWorker())
         .setDeadlineMillis(job.getState() == JobRecord.State.LEASED ? job.getDeadlineMillis() : 0)
         .setErrorCode(limitText(errorCode))
         .setErrorMessage(limitText(errorMessage))

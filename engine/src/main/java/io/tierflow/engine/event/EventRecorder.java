@@ -166,6 +166,10 @@ public final class EventRecorder implements VariableListener {
     }
   }
 
+  public static boolean hasJobEvents(Element element) {
+    return hasLevel(element, Level.ELEMENTS);
+  }
+
   static boolean hasLevel(Element element, Level level) {
     return element.getInstance().getHistoryLevel() >= level.getNumber();
   }

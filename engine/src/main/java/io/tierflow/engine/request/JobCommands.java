@@ -124,6 +124,9 @@ final class JobCommands {
       throw Rejection.createInvalidState(
           "update", ENTITY, element.getKey(), "it has another lease");
     }
+    if (!command.getWorker().isEmpty()) {
+      element.editDetails().getJobBuilder().setWorker(command.getWorker());
+    }
     if (command.hasRetries()) {
       element.editDetails().getJobBuilder().setRetries(command.getRetries());
       execution.getEventRecorder().recordJob(element, Job.State.RETRIES_UPDATED);

@@ -394,7 +394,12 @@ final class Subscription {
   List<LeasedJob> takeHeldJobs(int maxJobs, Worker worker) {
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
     List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs, worker);
-    jobs.forEach(job -> broker.deliveries.addDelivery(job.getLease(), worker));
+    for (LeasedJob job : jobs) {
+      broker.deliveries.addDelivery(job.getLease(), worker);
+      if (job.getRecordsWorker()) {
+        broker.deliveries.reportWorker(job.getLease(), worker.receiver.getWorkerName());
+      }
+    }
     return jobs;
   }
 

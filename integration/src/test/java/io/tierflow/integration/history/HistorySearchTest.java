@@ -24,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -201,6 +202,53 @@ class HistorySearchTest extends ClusterTest {
   }
 
   @Test
+  void findsJobsByTheWorkerOfTheirLastLease() {
+    setLevel("elements");
+    deployOneTask();
+    createInstance("{}");
+    createInstance("{}");
+    client.newFailCommand(activateJobAs("ada")).retries(1).execute();
+    ActivatedJob first = activateJobAs("bob");
+    ActivatedJob second = activateJobAs("eve");
+    client.newFailCommand(first).retries(0).execute();
+    completeJob(second, "{}");
+
+    waitUntil(() ->
+        assertThat(
+                client
+                    .newJobSearchRequest()
+                    .filter(filter ->
+                        filter
+                            .processDefinitionId(processId)
+                            .worker(name -> name.in(List.of("ada", "bob", "eve"))))
+                    .execute()
+                    .items())
+            .map(job -> tuple(job.getJobKey(), job.getWorker()))
+            .containsExactlyInAnyOrder(
+                tuple(first.getKey(), "bob"), tuple(second.getKey(), "eve")));
+  }
+
+  /** Both changes usually reach the index in one batch. */
+  @Test
+  void cancellationResolvesAnIncidentThatWasJustRaised() {
+    deployOneTask();
+    long key = createInstance("{}");
+    client.newFailCommand(activateJob("work")).retries(0).execute();
+    client.newCancelInstanceCommand(key).execute();
+
+    assertThat(client.newProcessInstanceGetRequest(key).execute())
+        .returns(ProcessInstanceState.TERMINATED, ProcessInstance::getState)
+        .returns(false, ProcessInstance::getHasIncident);
+    assertThat(
+            client
+                .newIncidentsByProcessInstanceSearchRequest(key)
+                .execute()
+                .singleItem()
+                .getState())
+        .isEqualTo(IncidentState.RESOLVED);
+  }
+
+  @Test
   void findsUserTasksByTheirAssignmentAndAfterTheirEnd() {
     deployModel(
         startModel().userTask("review").zeebeUserTask().zeebeCandidateGroups(processId).done());
@@ -306,6 +354,14 @@ class HistorySearchTest extends ClusterTest {
       assertThat(script.awaitSuccess().lines().filter(line -> line.startsWith("VARIABLE")))
           .containsExactly("VARIABLE 2 2", "VARIABLE 2 2");
     }
+  }
+
+  private ActivatedJob activateJobAs(String worker) {
+    List<ActivatedJob> jobs = new ArrayList<>();
+    waitUntil(() ->
+        assertThat(jobs.addAll(prepareActivation("work", 1).workerName(worker).execute().getJobs()))
+            .isTrue());
+    return jobs.getFirst();
   }
 
   private long deployShipment() {

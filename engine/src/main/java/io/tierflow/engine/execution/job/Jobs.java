@@ -9,6 +9,7 @@ import io.tierflow.bpmn.model.JobDefinition;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.event.EventRecorder;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
@@ -345,6 +346,7 @@ public final class Jobs {
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
             .setElementInstanceKey(element.getPublicElement().getKey())
+            .setRecordsWorker(EventRecorder.hasJobEvents(element))
             .setCustomHeaders(headers)
             .setRetries(element.getDetails().getJob().getRetries())
             .setVariables(Records.joinVariables(variables))
@@ -360,7 +362,7 @@ public final class Jobs {
             .setLeaseId(execution.getTransaction().generateKey())
             .setGatewayNodeId(consumer.getGateway().nodeId())
             .setGatewayIncarnation(consumer.getGateway().incarnation());
-    changeState(element, JobRecord.State.LEASED);
+    changeState(element, JobRecord.State.LEASED).clearWorker();
     recordDuration(element, subscription.getTimeoutMillis());
     putLease(element, lease, subscription.getTimeoutMillis());
     job.getLeaseBuilder()
