@@ -26,7 +26,10 @@ Times are for SQLite, from [`IndexBenchmark`](history-store.md), with the total.
 | Started after a time | 5,004,798 | 99 to 119 ms |
 | Counts by element: all; running; with incidents | | 5 to 9; 30 to 35; 25 to 27 ms |
 | **Missed:** a pattern that starts with `*` | 17,186 | 1.3 to 1.5 s |
-| **Missed:** counts by element of running instances, with 6 million element rows | | 6.7 to 7.9 s |
+| Counts by element of running instances, with 6 million element rows: from the rows; from totals | | 6.7 to 7.9 s; 24 to 30 ms |
+
+The totals of ended elements are grouped by their instance's state, so an instance's end moves its elements to another group, with one aggregating query.
+The writer then took 64 to 107 us per message at 5 million; it had taken 100 to 120 at 300,000, so the query's own cost did not show. Counts with any other filter still read the rows.
 
 The first search of a process took 356 ms. A total that the tables of totals cannot answer reads every candidate, and so does a sort without an index.
 Two unselective conditions, such as `wait` and no incident, will therefore take seconds. The timeout refuses a search rather than estimating its total.

@@ -127,6 +127,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The last backup has failed. Run 'tierflow backup status'
+      - alert: TierflowIndexBehind
+        # The series is 0 while the index refuses searches.
+        expr: timestamp(tierflow_index_complete_timestamp_seconds) - tierflow_index_complete_timestamp_seconds > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The index on {{ $labels.instance }} lags or refuses searches. Run 'tierflow status'"
       - alert: TierflowConnectionsNearLimit
         expr: tierflow_client_connections > 0.9 * tierflow_client_connections_limit
         for: 2m

@@ -75,10 +75,11 @@ tests:
       - {series: 'tierflow_archive_interval_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_standby_state_timestamp_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_backup_failed{job="tierflow"}', values: 1+0x40}
+      - {series: 'tierflow_index_complete_timestamp_seconds{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
       - {series: 'tierflow_certificate_expiry_timestamp_seconds{job="tierflow"}', values: 86400+0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 21}]
+        exp_samples: [{labels: '{}', value: 22}]

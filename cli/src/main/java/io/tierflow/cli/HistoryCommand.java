@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Metadata;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -187,17 +188,19 @@ final class HistoryCommand {
     for (EventConsumerRecord consumer : history.getConsumersList()) {
       long checkpoint = consumer.getRetainedCheckpoint();
       boolean hasGap = checkpoint < history.getDeletedCheckpoint();
+      String advanceTime = Instant.ofEpochMilli(consumer.getAdvanceMillis()).toString();
       consumers
           .addObject()
           .put("name", consumer.getName())
           .put("checkpoint", checkpoint)
+          .put("advanceTime", advanceTime)
           .put("hasGap", hasGap);
       lines.add(
-          "Consumer %s: at checkpoint %d of %d%s"
+          "Consumer %s: at checkpoint %d since %s%s"
               .formatted(
                   consumer.getName(),
                   checkpoint,
-                  metadata.getCheckpoint(),
+                  advanceTime,
                   hasGap ? ", and later events have been deleted" : ""));
     }
     client.printResult(json, lines);

@@ -130,6 +130,19 @@ class HistoryRulesTest {
   }
 
   @Test
+  void onlyALaterCursorCountsAsAnAdvance() throws RefusalException {
+    runCheckpoints(2, 0);
+    acknowledgeCheckpoint("sink", 1);
+    runCheckpoints(2, 0);
+    acknowledgeCheckpoint("sink", 1);
+    assertThat(getHistory().getConsumers(0).getAdvanceMillis()).isEqualTo(10_000);
+
+    acknowledgeCheckpoint("sink", 2);
+
+    assertThat(getHistory().getConsumers(0).getAdvanceMillis()).isEqualTo(20_000);
+  }
+
+  @Test
   void clockThatWasAheadKeepsNoSegment() {
     state.editHeader().setCheckpointTimeMillis(Duration.ofDays(400).toMillis());
     runCheckpoints(CHECKPOINTS_PER_HOUR / 2, 100);

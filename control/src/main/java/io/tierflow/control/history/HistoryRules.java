@@ -173,6 +173,9 @@ public final class HistoryRules {
         Lineage.containsCursor(state.getHeader(), request.getCursor()),
         "the cursor is not from this cluster's history");
     EventConsumerRecord.Builder consumer = editConsumer(state, request.getConsumer());
+    if (checkpoint > consumer.getAcknowledgedCheckpoint()) {
+      consumer.setAdvanceMillis(state.getHeader().getCheckpointTimeMillis());
+    }
     consumer
         .setAcknowledgedCheckpoint(Math.max(consumer.getAcknowledgedCheckpoint(), checkpoint))
         .setRetainedCheckpoint(Math.max(consumer.getRetainedCheckpoint(), checkpoint));
@@ -190,7 +193,12 @@ public final class HistoryRules {
                 && state.getHeader().getHistory().getConsumersCount() < MAX_CONSUMER_COUNT),
         "the name is invalid, or the cluster has %d consumers. Delete one with 'tierflow history delete-consumer'"
             .formatted(MAX_CONSUMER_COUNT));
-    return state.editHeader().getHistoryBuilder().addConsumersBuilder().setName(name);
+    return state
+        .editHeader()
+        .getHistoryBuilder()
+        .addConsumersBuilder()
+        .setName(name)
+        .setAdvanceMillis(state.getHeader().getCheckpointTimeMillis());
   }
 
   private static int findConsumerIndex(ClusterState state, String name) {

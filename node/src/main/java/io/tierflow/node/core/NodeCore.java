@@ -85,6 +85,7 @@ public final class NodeCore implements Network.Listener {
   private boolean hasLedPartition;
   private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
   private Supplier<List<String>> damageSource = List::of;
+  private Supplier<String> indexStallSource = () -> "";
   private IntConsumer featureLevelListener = _ -> {};
   private Runnable surgeListener = () -> {};
 
@@ -259,6 +260,10 @@ public final class NodeCore implements Network.Listener {
 
   public void setDamageSource(Supplier<List<String>> source) {
     damageSource = source;
+  }
+
+  public void setIndexStallSource(Supplier<String> source) {
+    indexStallSource = source;
   }
 
   public void setTrafficSource(Supplier<Traffic> source) {
@@ -451,6 +456,7 @@ public final class NodeCore implements Network.Listener {
             .setNodeId(context.nodeId())
             .setDiskNearlyFull(diskNearlyFull)
             .addAllDiskDamages(damageSource.get())
+            .setIndexStall(indexStallSource.get())
             .setWarmingUp(warmingUp)
             .setFeatureLevel(gateway.getFeatureLevel())
             .setStopping(gateway.isJobDeliveryStopped())

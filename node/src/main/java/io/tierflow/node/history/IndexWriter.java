@@ -34,6 +34,7 @@ final class IndexWriter implements EventSource, Runnable {
   private final LocalEventSource source;
   private final Path file;
   private final RetentionLimits limits;
+  private final IndexProgress progress = new IndexProgress(System.nanoTime());
   private volatile LocalEventSource.@Nullable LocalStream stream;
   private long nextAcknowledgementNanos = System.nanoTime();
 
@@ -52,7 +53,12 @@ final class IndexWriter implements EventSource, Runnable {
       LOG.debug("The writer of the history index has stopped");
     } catch (RuntimeException | LinkageError e) {
       LOG.error("The history index in {} is no longer updated", file, e);
+      progress.recordFailure("Its writer has stopped: " + e.getMessage());
     }
+  }
+
+  String describeStall() {
+    return progress.describeStall(System.nanoTime());
   }
 
   /** Runs {@code callback} once the index has all that {@code slot} has committed, if ever. */
@@ -72,6 +78,7 @@ final class IndexWriter implements EventSource, Runnable {
 
   @Override
   public void sendAcknowledgement(AcknowledgeRequest request) {
+    progress.recordAdvance(System.nanoTime());
     if (System.nanoTime() - nextAcknowledgementNanos >= 0) {
       nextAcknowledgementNanos = System.nanoTime() + ACKNOWLEDGEMENT_INTERVAL.toNanos();
       source.acknowledgeCursor(request, _ -> {});
@@ -89,6 +96,7 @@ final class IndexWriter implements EventSource, Runnable {
 
     @Override
     public void onFailure(IOException failure) {
+      progress.recordFailure(String.valueOf(failure.getMessage()));
       if (SqliteDatabase.isDamage(failure)) {
         try {
           LOG.error("The history index is damaged, and is loaded again: {}", database.moveAside());

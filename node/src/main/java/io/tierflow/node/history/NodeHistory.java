@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ public final class NodeHistory {
   private @Nullable Assignment assignment;
   private Future<?> writing = CompletableFuture.completedFuture(null);
   private volatile @Nullable IndexSearches searches;
+  private volatile Supplier<String> stallSource = () -> "";
 
   /** Call it before {@code core} starts. */
   public NodeHistory(EventLoop loop, NodeCore core, Path dataDirectory, long diskBytes)
@@ -81,6 +83,7 @@ public final class NodeHistory {
     this.service = new EventsService(source);
     SqliteDatabase.setLibraryDirectory(dataDirectory);
     core.addMetadataListener(this::onMetadata);
+    core.setIndexStallSource(() -> stallSource.get());
     searchCalls = core.getGateway().getSearchCalls();
     searchCalls.setIndex(this::submitQuery);
   }
@@ -125,6 +128,7 @@ public final class NodeHistory {
     }
     assignment = next;
     writing.cancel(true);
+    stallSource = () -> "";
     if (next == null) {
       searches = null;
       return;
@@ -137,6 +141,7 @@ public final class NodeHistory {
             searchPool);
     if (!next.isPaused()) {
       writing = writers.submit(writer);
+      stallSource = writer::describeStall;
     }
   }
 

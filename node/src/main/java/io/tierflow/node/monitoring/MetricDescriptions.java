@@ -55,7 +55,8 @@ final class MetricDescriptions implements MeterFilter {
           entry("index.used.bytes", "Estimated size of the index"),
           entry("event.retained.bytes", "Estimated size of the cluster's retained events"),
           entry(
-              "event.consumer.lag.checkpoints", "Checkpoints that a consumer has not acknowledged"),
+              "event.consumer.advance.timestamp.seconds",
+              "When the cursor of a consumer last advanced"),
           entry("replica.admitted", "1 if the local replica votes; group 0 is the control group"),
           entry(
               "replica.unapplied.entries",

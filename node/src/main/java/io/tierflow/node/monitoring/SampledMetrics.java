@@ -105,12 +105,11 @@ final class SampledMetrics {
         Map.Entry::getKey,
         type -> type.getValue().sinceMillis() / 1e3);
     addRows(
-        "event.consumer.lag.checkpoints",
+        "event.consumer.advance.timestamp.seconds",
         node -> node.metadata().getHistory().getConsumersList(),
         "consumer",
         EventConsumerRecord::getName,
-        consumer ->
-            (double) (sample.metadata().getCheckpoint() - consumer.getRetainedCheckpoint()));
+        consumer -> consumer.getAdvanceMillis() / 1e3);
     addGauge(
         "event.retained.bytes",
         node ->

@@ -98,7 +98,12 @@ public final class StatusDocument {
     root.set("operations", renderOperations());
     root.set("catchUp", catchUps);
     root.set("problems", problems);
-    RedundancyWarnings.findWarnings(metadata).forEach(root.putArray("warnings")::add);
+    ArrayNode warnings = root.putArray("warnings");
+    RedundancyWarnings.findWarnings(metadata).forEach(warnings::add);
+    view.getNodesList().stream()
+        .map(NodeStatus::getIndexStall)
+        .filter(stall -> !stall.isEmpty())
+        .forEach(warnings::add);
     return root;
   }
 
