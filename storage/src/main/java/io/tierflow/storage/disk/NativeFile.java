@@ -1,5 +1,6 @@
 package io.tierflow.storage.disk;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
@@ -9,6 +10,12 @@ import java.nio.file.Path;
 
 /** An immutable file whose reads can be limited to the page cache. Thread-safe until it closes. */
 public final class NativeFile implements AutoCloseable {
+  /** The most that one system call reads for an array. */
+  public static final int MAX_READ_BYTES = 256 << 10;
+
+  private static final ThreadLocal<MemorySegment> READ_BUFFERS =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_READ_BYTES));
+
   /** Holds a pair of numbers and then a {@code struct cachestat}, during one call. */
   private static final ThreadLocal<MemorySegment> ARGUMENTS =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 7));
@@ -46,6 +53,19 @@ public final class NativeFile implements AutoCloseable {
     arguments.setAtIndex(JAVA_LONG, 1, byteCount);
     int flags = mayBlock ? 0 : Libc.RWF_NOWAIT;
     return Libc.readFile(descriptor, arguments.address(), fileOffset, flags) == byteCount;
+  }
+
+  /** The same for the start of an array. */
+  public boolean readBytes(long fileOffset, byte[] target, int byteCount, boolean mayBlock) {
+    MemorySegment buffer = READ_BUFFERS.get();
+    for (int offset = 0; offset < byteCount; offset += MAX_READ_BYTES) {
+      int length = Math.min(MAX_READ_BYTES, byteCount - offset);
+      if (!readBytes(fileOffset + offset, buffer.address(), length, mayBlock)) {
+        return false;
+      }
+      MemorySegment.copy(buffer, JAVA_BYTE, 0, target, offset, length);
+    }
+    return true;
   }
 
   /** Returns false if the kernel does not tell. */

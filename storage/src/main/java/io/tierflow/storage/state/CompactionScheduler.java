@@ -157,11 +157,11 @@ final class CompactionScheduler implements AutoCloseable {
       abortBelowBytes = Math.min(database.options().minFreeDiskBytes / 8, usableBytes / 4);
       if (aborting) {
         aborting = false;
-        database.db().resumeAllCompactions();
+        database.resumeCompactions();
       }
     } else if (!aborting && usableBytes < abortBelowBytes) {
       aborting = true;
-      database.db().abortAllCompactions();
+      database.abortCompactions();
     }
     return aborting;
   }
@@ -243,7 +243,7 @@ final class CompactionScheduler implements AutoCloseable {
   @Override
   public void close() {
     closing = true;
-    database.db().abortAllCompactions();
+    database.abortCompactions();
     workers.close();
     urgentWorkers.close();
   }

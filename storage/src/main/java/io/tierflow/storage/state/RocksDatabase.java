@@ -1,6 +1,7 @@
 package io.tierflow.storage.state;
 
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDB;
@@ -16,7 +17,8 @@ record RocksDatabase(
     Path directory,
     ColumnFamilyBatcher columnFamilies,
     AtomicLong damageCount,
-    LoopReadCounts loopReads) {
+    LoopReadCounts loopReads,
+    AtomicBoolean abortsCompactions) {
   RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
     this(
         db,
@@ -24,6 +26,18 @@ record RocksDatabase(
         directory,
         new ColumnFamilyBatcher(db),
         new AtomicLong(),
-        new LoopReadCounts(new LongAdder(), new LongAdder()));
+        new LoopReadCounts(new LongAdder(), new LongAdder()),
+        new AtomicBoolean());
+  }
+
+  /** Ends the running compactions, and makes later ones fail until {@link #resumeCompactions}. */
+  void abortCompactions() {
+    abortsCompactions.set(true);
+    db.abortAllCompactions();
+  }
+
+  void resumeCompactions() {
+    db.resumeAllCompactions();
+    abortsCompactions.set(false);
   }
 }

@@ -28,7 +28,6 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 /** The native option objects of one database. journal/rocksdb-layout.md has the measurements. */
 final class RocksOptions implements AutoCloseable {
   private static final long RATE_LIMIT_INTERVAL_MICROS = 10_000;
-  private static final int FILTER_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final Cache cache;
@@ -74,7 +73,7 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private DBOptions createDatabaseOptions() {
-    return addResource(new DBOptions())
+    return addResource(CompactionService.createOptions())
         // Otherwise one damaged table or failed compaction would stop all stores, and the next
         // open.
         // Checksums are verified either way, and each failed call still reports its error.
@@ -99,7 +98,7 @@ final class RocksOptions implements AutoCloseable {
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
-            .setFilterPolicy(addResource(new BloomFilter(FILTER_BITS_PER_KEY)))
+            .setFilterPolicy(addResource(new BloomFilter(TableFormat.FILTER_BITS_PER_KEY)))
             .setWholeKeyFiltering(true)
             .setIndexType(IndexType.kBinarySearch)
             .setIndexBlockRestartInterval(1)

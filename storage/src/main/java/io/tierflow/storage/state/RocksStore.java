@@ -1,5 +1,7 @@
 package io.tierflow.storage.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.runtime.ReadResult;
 import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.StoreExport;
@@ -25,8 +27,6 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.ExportImportFilesMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -171,20 +171,18 @@ final class RocksStore implements RocksReader {
           if (compaction.conditional() && inspector.exceedsLiveBytes(compaction.requiredBytes())) {
             return true;
           }
-          try (CompactionOptions options = new CompactionOptions()) {
-            options
-                .setCompression(
-                    getDamage() == null && inspector.needsBlockCompression(compaction.inputs())
-                        ? CompressionType.LZ4_COMPRESSION
-                        : CompressionType.NO_COMPRESSION)
-                .setOutputFileSizeLimit(compaction.maxFileBytes());
-            List<String> names = compaction.inputs().stream().map(TableFile::name).toList();
-            database.db().compactFiles(options, handle, names, compaction.outputLevel(), 0, null);
-            return true;
-          }
+          new CompactionJob(database, handle, compaction, () -> state != State.OPEN)
+              .runCompaction(
+                  getDamage() == null && inspector.needsBlockCompression(compaction.inputs()),
+                  this::findOldestSnapshotSequence);
+          return true;
         },
         false,
         false);
+  }
+
+  private long findOldestSnapshotSequence() {
+    return snapshots.stream().mapToLong(RocksSnapshot::getSequence).min().orElse(Long.MAX_VALUE);
   }
 
   /** Reads all blocks of {@code file} past the block cache, and reports any damage. */
@@ -297,6 +295,7 @@ final class RocksStore implements RocksReader {
     }
   }
 
+  /** Call on the thread that ingests, so that a merge sees each snapshot older than its inputs. */
   RocksSnapshot createSnapshot() {
     RocksSnapshot snapshot = new RocksSnapshot();
     callIfOpen(snapshot::acquireView, false);
@@ -447,12 +446,17 @@ final class RocksStore implements RocksReader {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile @Nullable View view;
 
-    private record View(org.rocksdb.Snapshot snapshot, ReadOptions options) {}
+    private record View(org.rocksdb.Snapshot snapshot, ReadOptions options, long sequence) {}
 
     boolean acquireView() {
       org.rocksdb.Snapshot snapshot = database.db().getSnapshot();
-      view = new View(snapshot, new ReadOptions().setSnapshot(snapshot).setFillCache(false));
+      ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+      view = new View(snapshot, options, snapshot.getSequenceNumber());
       return snapshots.add(this);
+    }
+
+    long getSequence() {
+      return requireNonNull(view).sequence();
     }
 
     /** Requires the store's read or write lock. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
+import io.tierflow.storage.state.table.MergeInput;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,26 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
       }
     }
     return new TableLayout(List.copyOf(runs));
+  }
+
+  /** Returns the files named {@code names} that still exist, by sorted run. */
+  List<List<MergeInput>> describeInputs(Path directory, Set<String> names) {
+    List<List<MergeInput>> runs = new ArrayList<>();
+    for (LevelMetaData level : db.getColumnFamilyMetaData(handle).levels()) {
+      List<MergeInput> files =
+          level.files().stream()
+              .filter(file -> names.contains(getFileName(file.fileName())))
+              .map(file ->
+                  new MergeInput(
+                      directory.resolve(getFileName(file.fileName())),
+                      file.size(),
+                      file.smallestKey(),
+                      file.largestKey(),
+                      file.largestSeqno()))
+              .toList();
+      runs.addAll(level.level() == 0 ? files.stream().map(List::of).toList() : List.of(files));
+    }
+    return runs;
   }
 
   private static TableFile describeFile(SstFileMetaData file) {

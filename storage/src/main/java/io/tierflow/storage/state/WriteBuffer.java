@@ -5,9 +5,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.storage.state.table.TableBuilder;
+import io.tierflow.storage.state.table.TableFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +129,7 @@ final class WriteBuffer {
     try {
       // After a crash during an ingestion, the name can be a second link to a live table.
       Files.deleteIfExists(file);
-      try (TableBuilder table = new TableBuilder(file)) {
+      try (TableBuilder table = new TableBuilder(file, TableBuilder.Origin.FLUSH)) {
         IntBuffer group = IntBuffer.allocate(PREFETCH_COUNT);
         visitRecords(
             new byte[0],
@@ -144,7 +144,7 @@ final class WriteBuffer {
         deletedRanges.forEachRange((start, end) -> {
           // RocksDB refuses an empty table.
           if (!table.hasRecords() || isDeletionNeeded.test(start, end)) {
-            table.addRangeDeletion(start, end);
+            table.addRangeDeletion(start, end, 0);
           }
         });
         table.finishTable();
@@ -162,8 +162,12 @@ final class WriteBuffer {
         memory.prefetchLine(address + offset);
       }
     }
-    for (int index = 0; index < records.position(); index++) {
-      addToTable(records.get(index), table);
+    try {
+      for (int index = 0; index < records.position(); index++) {
+        addToTable(records.get(index), table);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     records.clear();
   }
@@ -173,17 +177,15 @@ final class WriteBuffer {
     memory.prefetchLine(record + CACHE_LINE_BYTES - 1);
   }
 
-  private void addToTable(int record, TableBuilder table) {
+  private void addToTable(int record, TableBuilder table) throws IOException {
+    byte[] key = readKey(record);
     int valueBytes = memory.getInt(record + VALUE_SIZE);
     if (valueBytes == DELETED) {
-      table.addDeletion(readKey(record));
+      table.addRecord(key, key.length, TableFormat.DELETION_TYPE, 0);
     } else {
-      ByteBuffer target = table.addRecord(readKey(record), valueBytes);
+      int offset = table.addRecord(key, key.length, TableFormat.VALUE_TYPE, valueBytes);
       memory.readBytes(
-          memory.getInt(record + VALUE_ADDRESS),
-          target.array(),
-          target.arrayOffset() + target.position(),
-          valueBytes);
+          memory.getInt(record + VALUE_ADDRESS), table.getBlockArray(), offset, valueBytes);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tierflow.storage.state;
 
 import static io.tierflow.storage.state.StoreFixture.createKey;
+import static io.tierflow.storage.state.StoreFixture.createRandomBatch;
+import static io.tierflow.storage.state.StoreFixture.createRandomKey;
 import static io.tierflow.storage.state.StoreFixture.createValue;
 import static io.tierflow.storage.state.StoreFixture.getFiles;
 import static io.tierflow.storage.state.StoreFixture.getTables;
@@ -12,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.KeyValueStore.Snapshot;
@@ -24,7 +25,6 @@ import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.SortedRun;
 import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,7 +104,12 @@ class DirectTablesTest {
     store.flush();
     assertThat(store.getAll(keys)).isEqualTo(keys);
 
-    compactAllFiles();
+    // RocksDB itself merges a file that is newer than a snapshot.
+    try (var _ = store.createSnapshot()) {
+      store.write(List.of(batch.build()));
+      store.flush();
+      compactAllFiles();
+    }
 
     for (ByteString key : keys) {
       assertThat(getTables(store).findDirectly(key.toByteArray(), true))
@@ -234,33 +239,5 @@ class DirectTablesTest {
     Compaction compaction = new Compaction(getFiles(store), SortedRun.LAST_LEVEL, 16 << 20, 0);
     assertThat(getTables(store).compactFiles(compaction)).isTrue();
     getTables(store).refreshLayout();
-  }
-
-  /** One batch in ten has only deleted ranges. */
-  private static MutationBatch createRandomBatch(Random random, List<ByteString> keys) {
-    MutationBatch.Builder batch = MutationBatch.newBuilder();
-    boolean hasOnlyRanges = random.nextInt(10) == 0;
-    for (int count = hasOnlyRanges ? 3 : 600; count > 0; count--) {
-      ByteString key = keys.get(random.nextInt(keys.size()));
-      Mutation.Builder mutation = batch.addMutationsBuilder().setKey(key);
-      int choice = hasOnlyRanges ? random.nextInt(20) : random.nextInt(2000);
-      if (choice < 20) {
-        int prefixBytes = choice == 0 ? 0 : 3;
-        ByteString end = createRandomKey(random).substring(prefixBytes);
-        mutation.setRangeEnd(key.substring(0, prefixBytes).concat(end));
-      } else if (choice > 400) {
-        int maxBytes = choice < 410 ? 100_000 : 600;
-        mutation.setValue(createValue(random.nextInt(), 0, random.nextInt(maxBytes)));
-      }
-    }
-    return batch.build();
-  }
-
-  private static ByteString createRandomKey(Random random) {
-    ByteBuffer key = ByteBuffer.allocate(3 + random.nextInt(12));
-    while (key.hasRemaining()) {
-      key.put((byte) (random.nextInt(4) * 85));
-    }
-    return ByteString.copyFrom(key.flip());
   }
 }

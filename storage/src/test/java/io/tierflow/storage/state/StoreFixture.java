@@ -66,6 +66,34 @@ final class StoreFixture {
                 .setRangeEnd(StorageKeys.getPrefix(endSlot)));
   }
 
+  /** One batch in ten has only deleted ranges. */
+  static MutationBatch createRandomBatch(Random random, List<ByteString> keys) {
+    MutationBatch.Builder batch = MutationBatch.newBuilder();
+    boolean hasOnlyRanges = random.nextInt(10) == 0;
+    for (int count = hasOnlyRanges ? 3 : 600; count > 0; count--) {
+      ByteString key = keys.get(random.nextInt(keys.size()));
+      Mutation.Builder mutation = batch.addMutationsBuilder().setKey(key);
+      int choice = hasOnlyRanges ? random.nextInt(20) : random.nextInt(2000);
+      if (choice < 20) {
+        int prefixBytes = choice == 0 ? 0 : 3;
+        ByteString end = createRandomKey(random).substring(prefixBytes);
+        mutation.setRangeEnd(key.substring(0, prefixBytes).concat(end));
+      } else if (choice > 400) {
+        int maxBytes = choice < 410 ? 100_000 : 600;
+        mutation.setValue(createValue(random.nextInt(), 0, random.nextInt(maxBytes)));
+      }
+    }
+    return batch.build();
+  }
+
+  static ByteString createRandomKey(Random random) {
+    ByteBuffer key = ByteBuffer.allocate(3 + random.nextInt(12));
+    while (key.hasRemaining()) {
+      key.put((byte) (random.nextInt(4) * 85));
+    }
+    return ByteString.copyFrom(key.flip());
+  }
+
   /** Like a replica, this writes the applied position with each batch. */
   private static void writeMutations(
       KeyValueStore store, IntStream ids, IntFunction<Mutation.Builder> createMutation) {

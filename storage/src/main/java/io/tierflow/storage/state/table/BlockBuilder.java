@@ -1,26 +1,23 @@
 package io.tierflow.storage.state.table;
 
-import static io.tierflow.storage.state.table.TableFormat.writeVarint;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Builds one block at a time, from entries in key order. {@link BlockCursor} has their format. */
 final class BlockBuilder {
   /** For the keys of the index and of other meta blocks. */
-  static final int NO_TRAILER = -1;
+  static final long NO_TRAILER = -1;
 
   /** Three varints and a key trailer. */
   private static final int MAX_ENTRY_OVERHEAD_BYTES = 15 + TableFormat.KEY_TRAILER_BYTES;
 
   private final int restartInterval;
   private final boolean hasValueSizes;
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private byte[] array = {};
+  private int sizeBytes;
   private int[] restartOffsets = new int[16];
   private int restartCount;
-  private int entryCount;
-  private byte[] lastKey = {};
+  private int entriesUntilRestart;
 
   /** One key in {@code restartInterval} is stored without reference to the previous one. */
   BlockBuilder(int restartInterval, boolean hasValueSizes) {
@@ -29,45 +26,49 @@ final class BlockBuilder {
   }
 
   boolean isEmpty() {
-    return entryCount == 0;
+    return sizeBytes == 0;
   }
 
   int getSizeBytes() {
-    return buffer.position();
+    return sizeBytes;
   }
 
-  void addEntry(byte[] key, int type, byte[] value) {
-    int valueOffset = reserveEntry(key, type, value.length);
-    buffer.put(valueOffset, value);
+  void addEntry(byte[] key, long trailer, byte[] value) {
+    int valueOffset = reserveEntry(key, key.length, 0, trailer, value.length);
+    System.arraycopy(value, 0, array, valueOffset, value.length);
   }
 
-  /** Returns the offset in {@link #getArray} to which the caller must copy the value. */
-  int reserveEntry(byte[] key, int type, int valueBytes) {
-    ensureRemaining(MAX_ENTRY_OVERHEAD_BYTES + key.length + valueBytes);
-    int sharedBytes = 0;
-    if (entryCount++ % restartInterval == 0) {
+  /**
+   * Returns the offset in {@link #getArray} to which the caller must copy the value.
+   *
+   * @param commonBytes at most the length of the prefix that the previous key shares
+   */
+  int reserveEntry(byte[] key, int keyBytes, int commonBytes, long trailer, int valueBytes) {
+    ensureRemaining(MAX_ENTRY_OVERHEAD_BYTES + keyBytes + valueBytes);
+    int sharedBytes = commonBytes;
+    if (entriesUntilRestart == 0) {
       addRestart();
-    } else {
-      sharedBytes = Arrays.mismatch(lastKey, key);
+      sharedBytes = 0;
     }
-    lastKey = key;
-    int trailerBytes = type == NO_TRAILER ? 0 : TableFormat.KEY_TRAILER_BYTES;
-    writeVarint(writeVarint(buffer, sharedBytes), key.length - sharedBytes + trailerBytes);
+    entriesUntilRestart--;
+    int suffixBytes = keyBytes - sharedBytes;
+    writeVarint(sharedBytes);
+    writeVarint(suffixBytes + (trailer == NO_TRAILER ? 0 : TableFormat.KEY_TRAILER_BYTES));
     if (hasValueSizes) {
-      writeVarint(buffer, valueBytes);
+      writeVarint(valueBytes);
     }
-    buffer.put(key, sharedBytes, key.length - sharedBytes);
-    if (type != NO_TRAILER) {
-      // The ingestion gives the whole file one sequence number.
-      buffer.putLong(type);
+    System.arraycopy(key, sharedBytes, array, sizeBytes, suffixBytes);
+    sizeBytes += suffixBytes;
+    if (trailer != NO_TRAILER) {
+      TableFormat.LONGS.set(array, sizeBytes, trailer);
+      sizeBytes += TableFormat.KEY_TRAILER_BYTES;
     }
-    int valueOffset = buffer.position();
-    buffer.position(valueOffset + valueBytes);
-    return valueOffset;
+    sizeBytes += valueBytes;
+    return sizeBytes - valueBytes;
   }
 
   byte[] getArray() {
-    return buffer.array();
+    return array;
   }
 
   /** Returns the block, which is valid until the next entry, and starts an empty one. */
@@ -77,12 +78,13 @@ final class BlockBuilder {
     }
     ensureRemaining(Integer.BYTES * (restartCount + 1));
     for (int index = 0; index < restartCount; index++) {
-      buffer.putInt(restartOffsets[index]);
+      writeInt(restartOffsets[index]);
     }
-    ByteBuffer block = buffer.putInt(restartCount).duplicate().flip();
-    buffer.clear();
+    writeInt(restartCount);
+    ByteBuffer block = ByteBuffer.wrap(array, 0, sizeBytes);
+    sizeBytes = 0;
     restartCount = 0;
-    entryCount = 0;
+    entriesUntilRestart = 0;
     return block;
   }
 
@@ -90,15 +92,22 @@ final class BlockBuilder {
     if (restartCount == restartOffsets.length) {
       restartOffsets = Arrays.copyOf(restartOffsets, 2 * restartCount);
     }
-    restartOffsets[restartCount++] = buffer.position();
+    restartOffsets[restartCount++] = sizeBytes;
+    entriesUntilRestart = restartInterval;
+  }
+
+  private void writeVarint(int number) {
+    sizeBytes = TableFormat.writeVarint(array, sizeBytes, number);
+  }
+
+  private void writeInt(int number) {
+    TableFormat.INTS.set(array, sizeBytes, number);
+    sizeBytes += Integer.BYTES;
   }
 
   private void ensureRemaining(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      buffer =
-          ByteBuffer.allocate(2 * buffer.position() + byteCount + TableFormat.DATA_BLOCK_BYTES)
-              .order(LITTLE_ENDIAN)
-              .put(buffer.flip());
+    if (array.length - sizeBytes < byteCount) {
+      array = Arrays.copyOf(array, 2 * sizeBytes + byteCount + TableFormat.DATA_BLOCK_BYTES);
     }
   }
 }

@@ -1,52 +1,45 @@
 package io.tierflow.storage.state.table;
 
 import static io.tierflow.storage.state.table.TableFormat.KEY_TRAILER_BYTES;
-import static io.tierflow.storage.state.table.TableFormat.readVarint;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Visits the entries of a block. An entry is the length of the prefix that its key shares with the
- * previous key, the length of the rest, the length of the value, that rest, and the value.
+ * Visits the entries of one block at a time. An entry is the length of the prefix that its key
+ * shares with the previous key, the length of the rest, the length of the value, that rest, and the
+ * value.
  */
 final class BlockCursor {
-  private final ByteBuffer block;
-  private final int entriesEnd;
+  private byte[] block = {};
+  private int entriesEnd;
+  private int offset;
   private byte[] key = new byte[64];
   private int keyBytes;
-  private int valueOffset;
   private int valueBytes;
 
-  /** Moves the position of {@code block}, which no other thread may use. */
-  BlockCursor(ByteBuffer block) {
-    this.block = block;
-    entriesEnd = TableFormat.findEntriesEnd(block);
-  }
-
-  /** Makes the entry at {@code offset}, which shares no prefix, the next one. */
-  BlockCursor seekRestart(int offset) {
-    valueOffset = offset;
-    valueBytes = 0;
-    return this;
+  /** Returns false if the block in this part of {@code array} has another layout. */
+  boolean openBlock(byte[] array, int start, int sizeBytes) {
+    int restartCount = (int) TableFormat.INTS.get(array, start + sizeBytes - Integer.BYTES);
+    block = array;
+    offset = start;
+    entriesEnd = start + TableFormat.findEntriesEnd(sizeBytes, restartCount);
+    return TableFormat.hasPlainLayout(restartCount);
   }
 
   /** Returns false at the end of the block. */
   boolean readNext() {
-    if (valueOffset + valueBytes >= entriesEnd) {
+    if (offset >= entriesEnd) {
       return false;
     }
-    block.position(valueOffset + valueBytes);
-    int sharedBytes = (int) readVarint(block);
-    int suffixBytes = (int) readVarint(block);
-    valueBytes = (int) readVarint(block);
+    int sharedBytes = readLength();
+    int suffixBytes = readLength();
+    valueBytes = readLength();
     keyBytes = sharedBytes + suffixBytes;
     if (keyBytes > key.length) {
       key = Arrays.copyOf(key, 2 * keyBytes);
     }
-    block.get(key, sharedBytes, suffixBytes);
-    valueOffset = block.position();
+    System.arraycopy(block, offset, key, sharedBytes, suffixBytes);
+    offset += suffixBytes + valueBytes;
     return true;
   }
 
@@ -56,25 +49,52 @@ final class BlockCursor {
   }
 
   byte[] copyKey() {
-    return Arrays.copyOf(key, keyBytes - KEY_TRAILER_BYTES);
+    return Arrays.copyOf(key, getKeyBytes());
   }
 
-  int compareKey(byte[] other) {
-    return Arrays.compareUnsigned(key, 0, keyBytes - KEY_TRAILER_BYTES, other, 0, other.length);
+  /** Returns an array that starts with the key, until the next entry is read. */
+  byte[] getKeyArray() {
+    return key;
+  }
+
+  int getKeyBytes() {
+    return keyBytes - KEY_TRAILER_BYTES;
+  }
+
+  int compareKey(byte[] other, int otherBytes) {
+    return Arrays.compareUnsigned(key, 0, getKeyBytes(), other, 0, otherBytes);
   }
 
   int getType() {
-    return key[keyBytes - KEY_TRAILER_BYTES];
+    return key[getKeyBytes()];
   }
 
   long getSequence() {
-    return ByteBuffer.wrap(key).order(LITTLE_ENDIAN).getLong(keyBytes - KEY_TRAILER_BYTES)
-        >>> Byte.SIZE;
+    return (long) TableFormat.LONGS.get(key, getKeyBytes()) >>> Byte.SIZE;
+  }
+
+  int getValueBytes() {
+    return valueBytes;
   }
 
   byte[] copyValue() {
     byte[] value = new byte[valueBytes];
-    block.get(valueOffset, value);
+    copyValue(value, 0);
     return value;
+  }
+
+  void copyValue(byte[] target, int targetOffset) {
+    System.arraycopy(block, offset - valueBytes, target, targetOffset, valueBytes);
+  }
+
+  private int readLength() {
+    int length = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = block[offset++];
+      length |= (next & 0x7F) << shift;
+      if (next >= 0) {
+        return length;
+      }
+    }
   }
 }

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tierflow.storage.disk.NativeFile;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -19,13 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class BlockReader {
   /** {@code sizeBytes} excludes the block's trailer. */
   record Handle(long fileOffset, int sizeBytes) {
-    static Handle read(ByteBuffer source) {
-      return new Handle(readVarint(source), Math.toIntExact(readVarint(source)));
+    static Handle read(ByteBuffer source, int offset) {
+      long sizeBytes = readVarint(source, TableFormat.skipVarint(source, offset));
+      return new Handle(readVarint(source, offset), Math.toIntExact(sizeBytes));
     }
 
     int getStoredBytes() {
       return sizeBytes + BLOCK_TRAILER_BYTES;
     }
+  }
+
+  /** Returns a block without its trailer, in little-endian order. */
+  interface BlockLoader {
+    ByteBuffer loadBlock(Handle handle) throws IOException;
   }
 
   private final NativeFile file;
@@ -37,17 +42,13 @@ final class BlockReader {
   BlockReader(NativeFile file) throws IOException {
     this.file = file;
     long footerOffset = file.sizeBytes - FOOTER_BYTES;
-    int metaIndexBytes;
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment memory = arena.allocate(FOOTER_BYTES);
-      ByteBuffer footer = memory.asByteBuffer().order(LITTLE_ENDIAN);
-      if (!file.readBytes(footerOffset, memory.address(), FOOTER_BYTES, true)
-          || !isValidFooter(footer, footerOffset)) {
-        throw new IOException("The footer is corrupt, or has another format");
-      }
-      checksumSalt = footer.getInt(TableFormat.FOOTER_CHECKSUM_SALT);
-      metaIndexBytes = footer.getInt(TableFormat.FOOTER_META_INDEX_SIZE);
+    ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES).order(LITTLE_ENDIAN);
+    if (!file.readBytes(footerOffset, footer.array(), FOOTER_BYTES, true)
+        || !isValidFooter(footer, footerOffset)) {
+      throw new IOException("The footer is corrupt, or has another format");
     }
+    checksumSalt = footer.getInt(TableFormat.FOOTER_CHECKSUM_SALT);
+    int metaIndexBytes = footer.getInt(TableFormat.FOOTER_META_INDEX_SIZE);
     metaBlockHandles =
         readEntries(
             new Handle(footerOffset - BLOCK_TRAILER_BYTES - metaIndexBytes, metaIndexBytes));
@@ -56,19 +57,15 @@ final class BlockReader {
     requireProperty(TableFormat.WHOLE_KEY_FILTER_PROPERTY, "1");
   }
 
-  /**
-   * Throws unless the entries of {@code block} have the only layout that {@link BlockCursor} reads.
-   */
-  static ByteBuffer requirePlainLayout(ByteBuffer block) throws IOException {
-    if (!TableFormat.hasPlainLayout(block)) {
+  static void requirePlainLayout(boolean hasPlainLayout) throws IOException {
+    if (!hasPlainLayout) {
       throw new IOException("A block has an unsupported layout");
     }
-    return block;
   }
 
   @Nullable Handle findMetaBlock(String name) {
     ByteBuffer encoded = metaBlockHandles.get(name);
-    return encoded == null ? null : Handle.read(encoded.duplicate());
+    return encoded == null ? null : Handle.read(encoded, 0);
   }
 
   Handle requireMetaBlock(String name) throws IOException {
@@ -82,30 +79,84 @@ final class BlockReader {
   /** An absent property is 0. */
   long getNumericProperty(String name) {
     ByteBuffer encoded = properties.get(name);
-    return encoded == null ? 0 : readVarint(encoded.duplicate());
+    return encoded == null ? 0 : readVarint(encoded, 0);
   }
 
-  /** Blocks. {@code target} has at least the block's stored size. */
+  /** The entries of an ingested file have the sequence number 0, and the manifest the real one. */
+  long getBaseSequence(MergeInput description) {
+    return properties.containsKey(TableFormat.INGESTION_VERSION_PROPERTY)
+        ? description.largestSequence()
+        : 0;
+  }
+
+  /** Returns null if the table has only deleted ranges. */
+  @Nullable SearchableBlock loadIndex(BlockLoader loader) throws IOException {
+    long blockCount = getNumericProperty(TableFormat.DATA_BLOCK_COUNT_PROPERTY);
+    if (blockCount == 0) {
+      return null;
+    }
+    SearchableBlock index =
+        new SearchableBlock(
+            loader.loadBlock(requireMetaBlock(TableFormat.INDEX_BLOCK)),
+            getNumericProperty(TableFormat.INDEX_LACKS_KEY_TRAILERS_PROPERTY) == 0
+                ? TableFormat.KEY_TRAILER_BYTES
+                : 0,
+            getNumericProperty(TableFormat.INDEX_LACKS_VALUE_SIZES_PROPERTY) == 0);
+    if (index.entryCount != blockCount) {
+      throw new IOException("The index does not have one restart point per data block");
+    }
+    return index;
+  }
+
+  /** Blocks. {@code target} has the block's stored size. */
   ByteBuffer requireBlock(Handle handle, MemorySegment target) throws IOException {
-    ByteBuffer block = readBlock(handle, target, true);
-    if (block == null) {
-      throw new IOException("The block at offset " + handle.fileOffset + " is damaged");
+    if (!file.readBytes(handle.fileOffset, target.address(), handle.getStoredBytes(), true)) {
+      throw createDamageException(handle);
+    }
+    requireIntact(handle, target.asByteBuffer());
+    return target.asByteBuffer().limit(handle.sizeBytes).order(LITTLE_ENDIAN);
+  }
+
+  /** Blocks. Returns the block with its trailer. */
+  byte[] requireBlock(Handle handle) throws IOException {
+    byte[] block = new byte[handle.getStoredBytes()];
+    if (!readBlock(handle, block, true)) {
+      throw createDamageException(handle);
     }
     return block;
   }
 
-  /** Returns null if the block is damaged, or is not cached and must not be waited for. */
-  @Nullable ByteBuffer readBlock(Handle handle, MemorySegment target, boolean mayBlock) {
-    ByteBuffer block = target.asSlice(0, handle.getStoredBytes()).asByteBuffer();
-    if (!file.readBytes(handle.fileOffset, target.address(), block.limit(), mayBlock)) {
-      return null;
+  /** Blocks. */
+  BlockCursor openCursor(Handle handle) throws IOException {
+    BlockCursor cursor = new BlockCursor();
+    requirePlainLayout(cursor.openBlock(requireBlock(handle), 0, handle.sizeBytes));
+    return cursor;
+  }
+
+  /** Returns false if the block is damaged, or is not cached and must not be waited for. */
+  boolean readBlock(Handle handle, byte[] target, boolean mayBlock) {
+    return file.readBytes(handle.fileOffset, target, handle.getStoredBytes(), mayBlock)
+        && isIntact(handle, ByteBuffer.wrap(target));
+  }
+
+  /** The block starts at the position of {@code source}. */
+  void requireIntact(Handle handle, ByteBuffer source) throws IOException {
+    if (!isIntact(handle, source)) {
+      throw createDamageException(handle);
     }
-    int storedChecksum = block.order(LITTLE_ENDIAN).getInt(handle.sizeBytes + 1);
-    boolean isUncompressed = block.get(handle.sizeBytes) == 0;
-    int checksum =
-        TableFormat.computeBlockChecksum(
-            block.limit(handle.sizeBytes), checksumSalt, handle.fileOffset);
-    return isUncompressed && checksum == storedChecksum ? block.rewind() : null;
+  }
+
+  private boolean isIntact(Handle handle, ByteBuffer source) {
+    int end = source.position() + handle.sizeBytes;
+    boolean isUncompressed = source.get(end) == 0;
+    int storedChecksum = source.order(LITTLE_ENDIAN).getInt(end + 1);
+    return isUncompressed
+        && storedChecksum
+            == TableFormat.computeBlockChecksum(source.limit(end), checksumSalt, handle.fileOffset);
+  }
+
+  private static IOException createDamageException(Handle handle) {
+    return new IOException("The block at offset " + handle.fileOffset + " is damaged");
   }
 
   private void requireProperty(String name, String expectedValue) throws IOException {
@@ -115,16 +166,11 @@ final class BlockReader {
   }
 
   private Map<String, ByteBuffer> readEntries(Handle handle) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      Map<String, ByteBuffer> entries = new HashMap<>();
-      BlockCursor cursor =
-          new BlockCursor(
-              requirePlainLayout(requireBlock(handle, arena.allocate(handle.getStoredBytes()))));
-      while (cursor.readNext()) {
-        entries.put(new String(cursor.copyName(), US_ASCII), ByteBuffer.wrap(cursor.copyValue()));
-      }
-      return entries;
+    Map<String, ByteBuffer> entries = new HashMap<>();
+    for (BlockCursor cursor = openCursor(handle); cursor.readNext(); ) {
+      entries.put(new String(cursor.copyName(), US_ASCII), ByteBuffer.wrap(cursor.copyValue()));
     }
+    return entries;
   }
 
   private static boolean isValidFooter(ByteBuffer footer, long footerOffset) {

@@ -17,15 +17,21 @@ import java.util.Arrays;
 /** Appends blocks with their checksums to a new table file, which stays in the page cache. */
 final class BlockWriter implements AutoCloseable {
   /** Each write starts its own writeback, because one burst would delay the log's fsync. */
-  private static final int WRITE_BYTES = 1 << 20;
+  static final int WRITE_BYTES = 1 << 20;
+
+  /** New memory would cost a page fault for every 4 KiB. A thread writes one file at a time. */
+  private static final ThreadLocal<ByteBuffer> BUFFERS =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(WRITE_BYTES).asByteBuffer());
 
   private static final int MAX_HANDLE_BYTES = 15;
 
   private final int checksumSalt;
   private final FileChannel channel;
   private final int descriptor;
-  private final Arena arena = Arena.ofConfined();
-  private final ByteBuffer pending;
+  private final ByteBuffer pending = BUFFERS.get().clear();
+  private final ByteBuffer trailer =
+      ByteBuffer.allocate(TableFormat.BLOCK_TRAILER_BYTES).order(LITTLE_ENDIAN);
+  private final byte[] handle = new byte[MAX_HANDLE_BYTES];
   private long sizeBytes;
 
   /** {@code checksumSalt} is random, and not 0. */
@@ -38,7 +44,6 @@ final class BlockWriter implements AutoCloseable {
       channel.close();
       throw e;
     }
-    pending = arena.allocate(WRITE_BYTES).asByteBuffer();
   }
 
   long getSizeBytes() {
@@ -47,13 +52,11 @@ final class BlockWriter implements AutoCloseable {
 
   /** Returns the encoded handle of the block. */
   byte[] writeBlock(ByteBuffer block) throws IOException {
-    ByteBuffer handle = ByteBuffer.allocate(MAX_HANDLE_BYTES);
-    writeVarint(writeVarint(handle, sizeBytes), block.remaining());
-    ByteBuffer trailer = ByteBuffer.allocate(TableFormat.BLOCK_TRAILER_BYTES).order(LITTLE_ENDIAN);
-    trailer.putInt(1, TableFormat.computeBlockChecksum(block.duplicate(), checksumSalt, sizeBytes));
-    appendBytes(block);
-    appendBytes(trailer);
-    return Arrays.copyOf(handle.array(), handle.position());
+    int handleBytes = writeVarint(handle, writeVarint(handle, 0, sizeBytes), block.remaining());
+    int checksum = TableFormat.computeBlockChecksum(block.mark(), checksumSalt, sizeBytes);
+    appendBytes(block.reset());
+    appendBytes(trailer.clear().putInt(1, checksum));
+    return Arrays.copyOf(handle, handleBytes);
   }
 
   /** Writes {@code metaIndex} and the footer, and syncs the file. */
@@ -95,7 +98,6 @@ final class BlockWriter implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    arena.close();
     Libc.closeFile(descriptor);
     channel.close();
   }

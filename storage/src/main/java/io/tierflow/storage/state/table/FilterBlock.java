@@ -13,11 +13,6 @@ final class FilterBlock {
   private static final int PROBE_MULTIPLIER = 0x9E3779B9;
   private static final int BIT_INDEX_SHIFT = 23;
 
-  /** A lookup probes the filters of many flushed files, which hold few of the keys. */
-  private static final int FLUSH_BITS_PER_KEY = 16;
-
-  private static final int FLUSH_PROBE_COUNT = 9;
-
   private final ByteBuffer bits;
   private final int lineCount;
   private final int probeCount;
@@ -36,19 +31,20 @@ final class FilterBlock {
   }
 
   /** Returns the block for the first {@code count} of {@code hashes}. */
-  static byte[] buildBlock(long[] hashes, int count) {
-    int lineCount = Math.ceilDiv(count, LINE_BYTES * Byte.SIZE / FLUSH_BITS_PER_KEY);
+  static byte[] buildBlock(long[] hashes, int count, int bitsPerKey) {
+    int lineCount = Math.ceilDiv(count, LINE_BYTES * Byte.SIZE / bitsPerKey);
+    int probeCount = bitsPerKey * 3 / 5;
     byte[] block = new byte[lineCount * LINE_BYTES + METADATA_BYTES];
     for (int index = 0; index < count; index++) {
       int lineOffset = selectLineOffset(hashes[index], lineCount);
       int probe = (int) (hashes[index] >>> Integer.SIZE);
-      for (int round = 0; round < FLUSH_PROBE_COUNT; round++, probe *= PROBE_MULTIPLIER) {
+      for (int round = 0; round < probeCount; round++, probe *= PROBE_MULTIPLIER) {
         int bitIndex = probe >>> BIT_INDEX_SHIFT;
         block[lineOffset + (bitIndex >>> 3)] |= (byte) (1 << (bitIndex & 7));
       }
     }
     block[lineCount * LINE_BYTES] = -1;
-    block[lineCount * LINE_BYTES + 2] = FLUSH_PROBE_COUNT;
+    block[lineCount * LINE_BYTES + 2] = (byte) probeCount;
     return block;
   }
 

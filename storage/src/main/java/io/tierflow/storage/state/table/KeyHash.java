@@ -1,8 +1,5 @@
 package io.tierflow.storage.state.table;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /**
@@ -12,11 +9,6 @@ import java.util.HexFormat;
 final class KeyHash {
   /** Longer keys need another algorithm. The engine has none, and they bypass the filters. */
   static final int MAX_KEY_BYTES = 240;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final long SMALL_PRIME = 0x9E3779B1L;
   private static final long PRIME_1 = 0x9E3779B185EBCA87L;
@@ -34,24 +26,29 @@ final class KeyHash {
 
   private KeyHash() {}
 
-  /** Returns 0 for a key of more than {@link #MAX_KEY_BYTES}. */
   static long computeHash(byte[] key) {
-    if (key.length <= STRIPE_BYTES) {
-      return hashShortKey(key);
+    return computeHash(key, key.length);
+  }
+
+  /**
+   * Hashes the start of {@code key}. Returns 0 if {@code length} exceeds {@link #MAX_KEY_BYTES}.
+   */
+  static long computeHash(byte[] key, int length) {
+    if (length <= STRIPE_BYTES) {
+      return hashShortKey(key, length);
     }
-    if (key.length > 8 * STRIPE_BYTES) {
-      return key.length > MAX_KEY_BYTES ? 0 : hashLongKey(key);
+    if (length > 8 * STRIPE_BYTES) {
+      return length > MAX_KEY_BYTES ? 0 : hashLongKey(key, length);
     }
-    long sum = key.length * PRIME_1;
-    for (int offset = 0; 2 * offset < key.length; offset += STRIPE_BYTES) {
+    long sum = length * PRIME_1;
+    for (int offset = 0; 2 * offset < length; offset += STRIPE_BYTES) {
       sum += mixStripe(key, offset, 2 * offset);
-      sum += mixStripe(key, key.length - STRIPE_BYTES - offset, 2 * offset + STRIPE_BYTES);
+      sum += mixStripe(key, length - STRIPE_BYTES - offset, 2 * offset + STRIPE_BYTES);
     }
     return spreadBits(sum);
   }
 
-  private static long hashShortKey(byte[] key) {
-    int length = key.length;
+  private static long hashShortKey(byte[] key, int length) {
     if (length > Long.BYTES) {
       long first = readLong(key, 0) ^ readLong(SECRET, 0);
       long last = readLong(key, length - Long.BYTES) ^ readLong(SECRET, Long.BYTES);
@@ -70,18 +67,18 @@ final class KeyHash {
     return spreadBits((readInt(combined, 0) ^ readInt(SECRET, 0)) * PRIME_1);
   }
 
-  private static long hashLongKey(byte[] key) {
-    long sum = key.length * PRIME_1;
+  private static long hashLongKey(byte[] key, int length) {
+    long sum = length * PRIME_1;
     int offset = 0;
     for (; offset < 8 * STRIPE_BYTES; offset += STRIPE_BYTES) {
       sum += mixStripe(key, offset, offset);
     }
     sum = spreadBits(sum);
-    for (; offset + STRIPE_BYTES <= key.length; offset += STRIPE_BYTES) {
+    for (; offset + STRIPE_BYTES <= length; offset += STRIPE_BYTES) {
       sum += mixStripe(key, offset, offset - 8 * STRIPE_BYTES + 3);
     }
     return spreadBits(
-        sum + mixStripe(key, key.length - STRIPE_BYTES, SECRET.length - STRIPE_BYTES - 1));
+        sum + mixStripe(key, length - STRIPE_BYTES, SECRET.length - STRIPE_BYTES - 1));
   }
 
   private static long mixStripe(byte[] key, int keyOffset, int secretOffset) {
@@ -100,10 +97,10 @@ final class KeyHash {
   }
 
   private static long readLong(byte[] bytes, int offset) {
-    return (long) LONGS.get(bytes, offset);
+    return (long) TableFormat.LONGS.get(bytes, offset);
   }
 
   private static long readInt(byte[] bytes, int offset) {
-    return Integer.toUnsignedLong((int) INTS.get(bytes, offset));
+    return Integer.toUnsignedLong((int) TableFormat.INTS.get(bytes, offset));
   }
 }

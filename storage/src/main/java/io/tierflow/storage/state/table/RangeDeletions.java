@@ -11,12 +11,13 @@ final class RangeDeletions {
   private final SearchableBlock ranges;
   private final RangeFilter filter = new RangeFilter();
 
-  RangeDeletions(ByteBuffer block) throws IOException {
+  /** {@code cursor} is at the start of a copy of {@code block}. */
+  RangeDeletions(ByteBuffer block, BlockCursor cursor) throws IOException {
     ranges = new SearchableBlock(block, TableFormat.KEY_TRAILER_BYTES, true);
     byte[] previousStart = {};
     byte[] previousEnd = {};
     int count = 0;
-    for (BlockCursor cursor = new BlockCursor(ranges.createView()); cursor.readNext(); count++) {
+    for (; cursor.readNext(); count++) {
       byte[] start = cursor.copyKey();
       byte[] end = cursor.copyValue();
       if (Arrays.compareUnsigned(start, previousEnd) < 0
@@ -37,15 +38,11 @@ final class RangeDeletions {
     if (!filter.mayContain(key)) {
       return NOT_DELETED;
     }
-    ByteBuffer view = ranges.createView();
-    BlockCursor cursor = new BlockCursor(view);
     long sequence = NOT_DELETED;
-    for (int index = ranges.countKeys(view, key, true) - 1; index >= 0; index--) {
-      cursor.seekRestart(ranges.getEntryOffset(index)).readNext();
-      if (Arrays.compareUnsigned(key, cursor.copyValue()) >= 0) {
-        break;
-      }
-      sequence = Math.max(sequence, cursor.getSequence());
+    for (int index = ranges.countKeys(key, true) - 1;
+        index >= 0 && ranges.compareValue(index, key) > 0;
+        index--) {
+      sequence = Math.max(sequence, ranges.readSequence(index));
     }
     return sequence;
   }

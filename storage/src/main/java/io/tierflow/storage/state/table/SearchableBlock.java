@@ -1,8 +1,7 @@
 package io.tierflow.storage.state.table;
 
-import static io.tierflow.storage.state.table.TableFormat.readVarint;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
+import io.tierflow.storage.state.table.BlockReader.Handle;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** A block in which every entry is a restart point, and so has its whole key. Thread-safe. */
@@ -14,30 +13,26 @@ final class SearchableBlock {
   private final boolean hasValueSizes;
   private final PrefixDirectory directory;
 
-  SearchableBlock(ByteBuffer block, int keyTrailerBytes, boolean hasValueSizes) {
+  /** {@code block} is little-endian. */
+  SearchableBlock(ByteBuffer block, int keyTrailerBytes, boolean hasValueSizes) throws IOException {
     this.block = block;
     this.keyTrailerBytes = keyTrailerBytes;
     this.hasValueSizes = hasValueSizes;
-    entryCount = TableFormat.getRestartCount(block);
-    restartsOffset = TableFormat.findEntriesEnd(block);
-    ByteBuffer view = createView();
-    directory = new PrefixDirectory(entryCount, index -> readPrefix(view, index));
-  }
-
-  /** Returns a buffer over the block with a position of its own. */
-  ByteBuffer createView() {
-    return block.duplicate().order(LITTLE_ENDIAN);
+    entryCount = block.getInt(block.limit() - Integer.BYTES);
+    BlockReader.requirePlainLayout(TableFormat.hasPlainLayout(entryCount));
+    restartsOffset = TableFormat.findEntriesEnd(block.limit(), entryCount);
+    directory = new PrefixDirectory(entryCount, this::readPrefix);
   }
 
   /** Returns the number of keys below {@code key}, or with {@code includesEqual}, up to it. */
-  int countKeys(ByteBuffer view, byte[] key, boolean includesEqual) {
+  int countKeys(byte[] key, boolean includesEqual) {
     int bucket = directory.findBucket(PrefixDirectory.getPrefix(key));
     int low = directory.countKeysBelow(bucket);
     int high = directory.countKeysBelow(bucket + 1);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int keyBytes = seekKey(view, middle) - keyTrailerBytes;
-      int order = compareKey(view.position(), keyBytes, key);
+      int entry = findEntry(middle);
+      int order = compareBytes(findKey(entry), (int) readVarint(entry) - keyTrailerBytes, key);
       if (order < 0 || (order == 0 && includesEqual)) {
         low = middle + 1;
       } else {
@@ -47,39 +42,58 @@ final class SearchableBlock {
     return low;
   }
 
-  int getEntryOffset(int index) {
-    return block.getInt(restartsOffset + Integer.BYTES * index);
+  /** For the entries of an index. */
+  Handle readHandle(int index) {
+    return Handle.read(block, findValue(findEntry(index)));
   }
 
-  void seekValue(ByteBuffer view, int index) {
-    int keyBytes = seekKey(view, index);
-    view.position(view.position() + keyBytes);
+  /** Requires that the keys have trailers. */
+  long readSequence(int index) {
+    return block.getLong(findValue(findEntry(index)) - keyTrailerBytes) >>> Byte.SIZE;
   }
 
-  /** Returns the size of the key with its trailer. */
-  private int seekKey(ByteBuffer view, int index) {
-    // The first byte is the shared prefix's length of 0.
-    int keyBytes = (int) readVarint(view.position(getEntryOffset(index) + 1));
-    if (hasValueSizes) {
-      readVarint(view);
-    }
-    return keyBytes;
+  /** Requires that the entries have value sizes. */
+  int compareValue(int index, byte[] other) {
+    int entry = findEntry(index);
+    return compareBytes(findValue(entry), (int) readVarint(skipVarint(entry)), other);
   }
 
-  private int readPrefix(ByteBuffer view, int index) {
-    byte[] start = new byte[Math.clamp(seekKey(view, index) - keyTrailerBytes, 0, Short.BYTES)];
-    view.get(start);
+  /** Returns the offset of the key's length, which follows the shared prefix's length of 0. */
+  private int findEntry(int index) {
+    return block.getInt(restartsOffset + Integer.BYTES * index) + 1;
+  }
+
+  private int findKey(int entry) {
+    return hasValueSizes ? skipVarint(skipVarint(entry)) : skipVarint(entry);
+  }
+
+  private int findValue(int entry) {
+    return findKey(entry) + (int) readVarint(entry);
+  }
+
+  private int readPrefix(int index) {
+    int entry = findEntry(index);
+    byte[] start = new byte[Math.clamp(readVarint(entry) - keyTrailerBytes, 0, Short.BYTES)];
+    block.get(findKey(entry), start);
     return PrefixDirectory.getPrefix(start);
   }
 
-  private int compareKey(int offset, int keyBytes, byte[] other) {
-    int commonBytes = Math.min(keyBytes, other.length);
+  private long readVarint(int offset) {
+    return TableFormat.readVarint(block, offset);
+  }
+
+  private int skipVarint(int offset) {
+    return TableFormat.skipVarint(block, offset);
+  }
+
+  private int compareBytes(int offset, int sizeBytes, byte[] other) {
+    int commonBytes = Math.min(sizeBytes, other.length);
     for (int index = 0; index < commonBytes; index++) {
       int order = Byte.compareUnsigned(block.get(offset + index), other[index]);
       if (order != 0) {
         return order;
       }
     }
-    return keyBytes - other.length;
+    return sizeBytes - other.length;
   }
 }

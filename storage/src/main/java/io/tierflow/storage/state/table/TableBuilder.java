@@ -4,7 +4,6 @@ import static io.tierflow.storage.state.table.BlockBuilder.NO_TRAILER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -13,60 +12,111 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
-/** Writes one table file that RocksDB can ingest, from records in ascending key order. */
+/** Writes one table file that RocksDB can read, from records in ascending key order. */
 public final class TableBuilder implements AutoCloseable {
   private static final int DATA_RESTART_INTERVAL = 16;
   private static final int SESSION_ID_LENGTH = 20;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** A lookup probes the filters of many newer runs, which hold few of the keys. */
+  public enum Origin {
+    /** The ingestion gives the whole file one sequence number, so those in it are 0. */
+    FLUSH(16),
+    MERGE(16),
+    FULL_MERGE(TableFormat.FILTER_BITS_PER_KEY);
+
+    private final int filterBitsPerKey;
+
+    Origin(int filterBitsPerKey) {
+      this.filterBitsPerKey = filterBitsPerKey;
+    }
+  }
+
+  private final Path file;
+  private final Origin origin;
+  private final long tableId = RANDOM.nextLong(1, 1L << 62);
   private final BlockWriter writer;
   private final BlockBuilder data = new BlockBuilder(DATA_RESTART_INTERVAL, true);
   private final BlockBuilder index = new BlockBuilder(1, false);
   private final BlockBuilder rangeDeletions = new BlockBuilder(1, true);
+  private final TableBounds bounds = new TableBounds();
   private long[] hashes = new long[1024];
-  private byte[] lastKey = {};
+  private byte[] lastKey = new byte[64];
+  private int lastKeyBytes;
+  private long lastTrailer;
   private boolean hasUnhashableKey;
   private int recordCount;
   private int deletionCount;
   private int rangeCount;
   private int dataBlockCount;
-  private long keyBytes;
-  private long valueBytes;
+  private long totalKeyBytes;
+  private long totalValueBytes;
 
-  public TableBuilder(Path file) throws IOException {
+  public TableBuilder(Path file, Origin origin) throws IOException {
+    this.file = file;
+    this.origin = origin;
     writer = new BlockWriter(file, RANDOM.nextInt() | 1);
   }
 
-  /** Returns the buffer that the caller must fill with the value before any other call. */
-  public ByteBuffer addRecord(byte[] key, int sizeBytes) {
-    int valueOffset = addEntry(key, TableFormat.VALUE_TYPE, sizeBytes);
-    return ByteBuffer.wrap(data.getArray(), valueOffset, sizeBytes);
+  /**
+   * Adds the value or the deletion of the key at the start of {@code key}. Returns the offset in
+   * {@link #getBlockArray} to which the caller must copy the value before any other call.
+   */
+  public int addRecord(byte[] key, int keyBytes, long trailer, int valueBytes) throws IOException {
+    int commonBytes = recordCount == 0 ? 0 : countCommonBytes(key, keyBytes);
+    if (recordCount == 0) {
+      bounds.addKey(Arrays.copyOf(key, keyBytes), trailer);
+    } else if (data.getSizeBytes() + valueBytes >= TableFormat.DATA_BLOCK_BYTES) {
+      // A large value gets its own block, so that reading its neighbours does not read it too.
+      writeDataBlock(createSeparator(commonBytes));
+    }
+    if (recordCount == hashes.length) {
+      hashes = Arrays.copyOf(hashes, 2 * recordCount);
+    }
+    hashes[recordCount++] = KeyHash.computeHash(key, keyBytes);
+    hasUnhashableKey |= keyBytes > KeyHash.MAX_KEY_BYTES;
+    deletionCount += (byte) trailer == TableFormat.DELETION_TYPE ? 1 : 0;
+    if (keyBytes > lastKey.length) {
+      lastKey = Arrays.copyOf(lastKey, 2 * keyBytes);
+    }
+    System.arraycopy(key, 0, lastKey, 0, keyBytes);
+    lastKeyBytes = keyBytes;
+    lastTrailer = trailer;
+    countEntry(keyBytes, trailer, valueBytes);
+    return data.reserveEntry(key, keyBytes, commonBytes, trailer, valueBytes);
   }
 
-  public void addDeletion(byte[] key) {
-    addEntry(key, TableFormat.DELETION_TYPE, 0);
-    deletionCount++;
+  public byte[] getBlockArray() {
+    return data.getArray();
   }
 
-  /** The ranges are disjoint and ascending. They do not affect the records of this file. */
-  public void addRangeDeletion(byte[] start, byte[] end) {
-    rangeDeletions.addEntry(start, TableFormat.RANGE_DELETION_TYPE, end);
+  /** The ranges are disjoint and ascending. Each deletes the records below its sequence number. */
+  public void addRangeDeletion(byte[] start, byte[] end, long sequence) {
+    long trailer = TableFormat.createTrailer(sequence, TableFormat.RANGE_DELETION_TYPE);
+    rangeDeletions.addEntry(start, trailer, end);
     rangeCount++;
-    countEntry(start, end.length);
+    bounds.addKey(start, trailer);
+    bounds.addKey(end, TableFormat.RANGE_END_TRAILER);
+    countEntry(start.length, trailer, end.length);
   }
 
-  /** Completes and syncs the file. */
-  public void finishTable() throws IOException {
-    if (!data.isEmpty()) {
-      writeDataBlock(lastKey);
+  long getSizeBytes() {
+    return writer.getSizeBytes();
+  }
+
+  /** Completes and syncs the file, which has at least one record or range. */
+  public TableSummary finishTable() throws IOException {
+    if (recordCount > 0) {
+      byte[] key = Arrays.copyOf(lastKey, lastKeyBytes);
+      bounds.addKey(key, lastTrailer);
+      writeDataBlock(key);
     }
     SortedMap<String, byte[]> properties = describeRecords();
     SortedMap<String, byte[]> handles = new TreeMap<>();
     long startBytes = writer.getSizeBytes();
     if (recordCount > 0 && !hasUnhashableKey) {
-      byte[] filter = FilterBlock.buildBlock(hashes, recordCount);
+      byte[] filter = FilterBlock.buildBlock(hashes, recordCount, origin.filterBitsPerKey);
       handles.put(TableFormat.FILTER_BLOCK, writer.writeBlock(ByteBuffer.wrap(filter)));
       properties.put("rocksdb.filter.policy", "bloomfilter".getBytes(US_ASCII));
       properties.put("rocksdb.filter.size", encodeNumber(filter.length));
@@ -81,37 +131,35 @@ public final class TableBuilder implements AutoCloseable {
     }
     handles.put(TableFormat.PROPERTIES_BLOCK, writer.writeBlock(buildMetaBlock(properties)));
     writer.finishFile(buildMetaBlock(handles));
+    return new TableSummary(
+        file,
+        writer.getSizeBytes(),
+        bounds.encodeSmallestKey(),
+        bounds.encodeLargestKey(),
+        bounds.getSmallestSequence(),
+        bounds.getLargestSequence(),
+        recordCount,
+        tableId);
   }
 
   public boolean hasRecords() {
     return recordCount > 0;
   }
 
-  private int addEntry(byte[] key, int type, int sizeBytes) {
-    if (recordCount > 0 && Arrays.compareUnsigned(lastKey, key) >= 0) {
+  private int countCommonBytes(byte[] key, int keyBytes) {
+    int offset = Arrays.mismatch(lastKey, 0, lastKeyBytes, key, 0, keyBytes);
+    if (offset < 0
+        || offset == keyBytes
+        || (offset < lastKeyBytes && Byte.compareUnsigned(lastKey[offset], key[offset]) > 0)) {
       throw new IllegalArgumentException("The key does not follow the previous key");
     }
-    // A large value gets its own block, so that reading its neighbours does not read it too.
-    if (!data.isEmpty() && data.getSizeBytes() + sizeBytes >= TableFormat.DATA_BLOCK_BYTES) {
-      try {
-        writeDataBlock(createSeparator(lastKey, key));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    if (recordCount == hashes.length) {
-      hashes = Arrays.copyOf(hashes, 2 * recordCount);
-    }
-    hashes[recordCount++] = KeyHash.computeHash(key);
-    hasUnhashableKey |= key.length > KeyHash.MAX_KEY_BYTES;
-    lastKey = key;
-    countEntry(key, sizeBytes);
-    return data.reserveEntry(key, type, sizeBytes);
+    return offset;
   }
 
-  private void countEntry(byte[] key, int sizeBytes) {
-    keyBytes += key.length + TableFormat.KEY_TRAILER_BYTES;
-    valueBytes += sizeBytes;
+  private void countEntry(int keyBytes, long trailer, int valueBytes) {
+    totalKeyBytes += keyBytes + TableFormat.KEY_TRAILER_BYTES;
+    totalValueBytes += valueBytes;
+    bounds.addSequence(trailer >>> Byte.SIZE);
   }
 
   private void writeDataBlock(byte[] separator) throws IOException {
@@ -119,13 +167,13 @@ public final class TableBuilder implements AutoCloseable {
     dataBlockCount++;
   }
 
-  /** Returns a short key that is at least {@code lower} and below {@code upper}. */
-  private static byte[] createSeparator(byte[] lower, byte[] upper) {
-    int offset = Arrays.mismatch(lower, upper) + 1;
-    if (offset >= lower.length || lower[offset] == -1) {
-      return lower;
+  /** Returns a short key that is at least the last key, and below the next. */
+  private byte[] createSeparator(int commonBytes) {
+    int offset = commonBytes + 1;
+    if (offset >= lastKeyBytes || lastKey[offset] == -1) {
+      return Arrays.copyOf(lastKey, lastKeyBytes);
     }
-    byte[] separator = Arrays.copyOf(lower, offset + 1);
+    byte[] separator = Arrays.copyOf(lastKey, offset + 1);
     separator[offset]++;
     return separator;
   }
@@ -141,14 +189,14 @@ public final class TableBuilder implements AutoCloseable {
             Map.entry("rocksdb.index.block.restart.interval", 1),
             Map.entry(TableFormat.INDEX_LACKS_KEY_TRAILERS_PROPERTY, 1),
             Map.entry(TableFormat.INDEX_LACKS_VALUE_SIZES_PROPERTY, 1),
-            Map.entry("rocksdb.key.largest.seqno", 0),
-            Map.entry("rocksdb.key.smallest.seqno", 0),
+            Map.entry("rocksdb.key.largest.seqno", bounds.getLargestSequence()),
+            Map.entry("rocksdb.key.smallest.seqno", bounds.getSmallestSequence()),
             Map.entry(TableFormat.DATA_BLOCK_COUNT_PROPERTY, dataBlockCount),
             Map.entry("rocksdb.num.entries", recordCount + rangeCount),
             Map.entry("rocksdb.num.range-deletions", rangeCount),
             Map.entry("rocksdb.original.file.number", 1),
-            Map.entry("rocksdb.raw.key.size", keyBytes),
-            Map.entry("rocksdb.raw.value.size", valueBytes),
+            Map.entry("rocksdb.raw.key.size", totalKeyBytes),
+            Map.entry("rocksdb.raw.value.size", totalValueBytes),
             Map.entry("rocksdb.tail.start.offset", writer.getSizeBytes()))
         .forEach((name, number) -> properties.put(name, encodeNumber(number.longValue())));
     Map.of(
@@ -163,28 +211,25 @@ public final class TableBuilder implements AutoCloseable {
             "rocksdb.creating.db.identity",
             "Tierflow",
             "rocksdb.creating.session.identity",
-            createSessionId(),
-            "rocksdb.external_sst_file.global_seqno",
-            "\0\0\0\0\0\0\0\0",
-            "rocksdb.external_sst_file.version",
-            "\2\0\0\0")
+            createSessionId())
         .forEach((name, text) -> properties.put(name, text.getBytes(US_ASCII)));
+    if (origin == Origin.FLUSH) {
+      properties.put("rocksdb.external_sst_file.global_seqno", new byte[Long.BYTES]);
+      properties.put(TableFormat.INGESTION_VERSION_PROPERTY, new byte[] {2, 0, 0, 0});
+    }
     properties.put(TableFormat.COMPRESSION_PROPERTY, TableFormat.NO_COMPRESSION.getBytes(US_ASCII));
     return properties;
   }
 
   /** RocksDB derives the file's unique id and the keys of its cached blocks from this. */
-  private static String createSessionId() {
-    return RANDOM
-        .ints(SESSION_ID_LENGTH, 0, Character.MAX_RADIX)
-        .mapToObj(digit -> Integer.toString(digit, Character.MAX_RADIX))
-        .collect(Collectors.joining())
-        .toUpperCase(Locale.ROOT);
+  private String createSessionId() {
+    String digits = Long.toString(tableId, Character.MAX_RADIX).toUpperCase(Locale.ROOT);
+    return "0".repeat(SESSION_ID_LENGTH - digits.length()) + digits;
   }
 
   private static byte[] encodeNumber(long number) {
-    ByteBuffer encoded = TableFormat.writeVarint(ByteBuffer.allocate(Long.BYTES + 2), number);
-    return Arrays.copyOf(encoded.array(), encoded.position());
+    byte[] encoded = new byte[Long.BYTES + 2];
+    return Arrays.copyOf(encoded, TableFormat.writeVarint(encoded, 0, number));
   }
 
   private static ByteBuffer buildMetaBlock(SortedMap<String, byte[]> entries) {

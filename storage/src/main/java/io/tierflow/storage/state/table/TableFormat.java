@@ -1,5 +1,9 @@
 package io.tierflow.storage.state.table;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -10,6 +14,10 @@ import java.util.zip.CRC32C;
 public final class TableFormat {
   public static final int VERSION = 6;
   public static final int DATA_BLOCK_BYTES = 4 << 10;
+  public static final int FILTER_BITS_PER_KEY = 10;
+
+  static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+  static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
   static final long MAGIC = 0x88E241B785F4CFF7L;
   static final int EXTENDED_MAGIC = 0x007A003E;
@@ -29,9 +37,12 @@ public final class TableFormat {
   /** Each key of a record is followed by its type in one byte and a sequence number in seven. */
   static final int KEY_TRAILER_BYTES = 8;
 
-  static final int DELETION_TYPE = 0;
-  static final int VALUE_TYPE = 1;
+  public static final int DELETION_TYPE = 0;
+  public static final int VALUE_TYPE = 1;
   static final int RANGE_DELETION_TYPE = 15;
+
+  /** The trailer of a file's largest key if that is the exclusive end of a deleted range. */
+  static final long RANGE_END_TRAILER = -1L << Byte.SIZE | RANGE_DELETION_TYPE;
 
   static final String FILTER_BLOCK = "fullfilter.rocksdb.BuiltinBloomFilter";
   static final String INDEX_BLOCK = "rocksdb.index";
@@ -41,6 +52,7 @@ public final class TableFormat {
   static final String COMPRESSION_PROPERTY = "rocksdb.compression";
   static final String NO_COMPRESSION = "NoCompression";
   static final String WHOLE_KEY_FILTER_PROPERTY = "rocksdb.block.based.table.whole.key.filtering";
+  static final String INGESTION_VERSION_PROPERTY = "rocksdb.external_sst_file.version";
   static final String DATA_BLOCK_COUNT_PROPERTY = "rocksdb.num.data.blocks";
   static final String INDEX_LACKS_KEY_TRAILERS_PROPERTY = "rocksdb.index.key.is.user.key";
   static final String INDEX_LACKS_VALUE_SIZES_PROPERTY = "rocksdb.index.value.is.delta.encoded";
@@ -70,36 +82,52 @@ public final class TableFormat {
     return masked + (salt ^ ((int) fileOffset + (int) (fileOffset >>> Integer.SIZE)));
   }
 
-  /** Returns the end of a block's entries, which the offsets of its restart points follow. */
-  static int findEntriesEnd(ByteBuffer block) {
-    return block.limit() - Integer.BYTES * (getRestartCount(block) + 1);
+  static long createTrailer(long sequence, int type) {
+    return sequence << Byte.SIZE | type;
   }
 
-  static int getRestartCount(ByteBuffer block) {
-    return block.getInt(block.limit() - Integer.BYTES);
+  static ByteBuffer wrapBlock(byte[] storedBlock) {
+    return ByteBuffer.wrap(storedBlock, 0, storedBlock.length - BLOCK_TRAILER_BYTES)
+        .order(LITTLE_ENDIAN);
+  }
+
+  /** A block's entries are followed by the offsets of its restart points, and then their count. */
+  static int findEntriesEnd(int blockBytes, int restartCount) {
+    return blockBytes - Integer.BYTES * (restartCount + 1);
   }
 
   /** The four highest bits of the restart count select other layouts of a block's entries. */
-  static boolean hasPlainLayout(ByteBuffer block) {
-    return getRestartCount(block) >>> 28 == 0;
+  static boolean hasPlainLayout(int restartCount) {
+    return restartCount >>> 28 == 0;
   }
 
-  static long readVarint(ByteBuffer source) {
+  static long readVarint(ByteBuffer source, int offset) {
     long value = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = source.get();
-      value |= (next & 0x7FL) << shift;
+    for (int index = 0; ; index++) {
+      byte next = source.get(offset + index);
+      value |= (next & 0x7FL) << 7 * index;
       if (next >= 0) {
         return value;
       }
     }
   }
 
-  static ByteBuffer writeVarint(ByteBuffer target, long value) {
+  /** Returns the offset after the varint, as does {@link #writeVarint}. */
+  static int skipVarint(ByteBuffer source, int offset) {
+    int last = offset;
+    while (source.get(last) < 0) {
+      last++;
+    }
+    return last + 1;
+  }
+
+  static int writeVarint(byte[] target, int offset, long value) {
+    int end = offset;
     long rest = value;
     for (; rest >= 0x80; rest >>>= 7) {
-      target.put((byte) (rest | 0x80));
+      target[end++] = (byte) (rest | 0x80);
     }
-    return target.put((byte) rest);
+    target[end] = (byte) rest;
+    return end + 1;
   }
 }

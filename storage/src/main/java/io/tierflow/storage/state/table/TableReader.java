@@ -1,6 +1,5 @@
 package io.tierflow.storage.state.table;
 
-import static io.tierflow.storage.state.table.BlockReader.requirePlainLayout;
 import static io.tierflow.storage.state.table.RangeDeletions.NOT_DELETED;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,7 +8,6 @@ import io.tierflow.storage.disk.NativeFile;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.table.BlockReader.Handle;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -26,9 +24,14 @@ final class TableReader implements AutoCloseable {
   /** A larger block is read only where blocking is allowed. */
   private static final int BUFFER_BYTES = 64 << 10;
 
+  private static final ThreadLocal<BlockBuffer> BLOCK_BUFFERS =
+      ThreadLocal.withInitial(BlockBuffer::new);
+
   /** Holds a data block during one call. */
-  private static final ThreadLocal<MemorySegment> BLOCK_BUFFERS =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(BUFFER_BYTES));
+  private static final class BlockBuffer {
+    final byte[] array = new byte[BUFFER_BYTES];
+    final BlockCursor cursor = new BlockCursor();
+  }
 
   final byte[] smallestKey;
   final byte[] largestKey;
@@ -48,14 +51,14 @@ final class TableReader implements AutoCloseable {
     file = new NativeFile(directory.resolve(description.name()), description.sizeBytes());
     try {
       blocks = new BlockReader(file);
-      index = loadIndex();
+      index = blocks.loadIndex(this::loadBlock);
       Handle filterHandle = index == null ? null : blocks.findMetaBlock(TableFormat.FILTER_BLOCK);
       filter = filterHandle == null ? null : new FilterBlock(loadBlock(filterHandle));
       Handle rangesHandle = blocks.findMetaBlock(TableFormat.RANGE_DELETION_BLOCK);
       rangeDeletions =
           rangesHandle == null
               ? null
-              : new RangeDeletions(requirePlainLayout(loadBlock(rangesHandle)));
+              : new RangeDeletions(loadBlock(rangesHandle), blocks.openCursor(rangesHandle));
     } catch (IOException e) {
       close();
       throw e;
@@ -74,35 +77,29 @@ final class TableReader implements AutoCloseable {
       return createMiss(deletionSequence);
     }
     // A block's key in the index is at least its last key, and below the next block's first.
-    ByteBuffer view = index.createView();
-    int blockIndex = index.countKeys(view, key, false);
+    int blockIndex = index.countKeys(key, false);
     if (blockIndex == index.entryCount) {
       return createMiss(deletionSequence);
     }
-    index.seekValue(view, blockIndex);
-    Handle handle = Handle.read(view);
-    if (handle.getStoredBytes() <= BUFFER_BYTES) {
-      ByteBuffer block = blocks.readBlock(handle, BLOCK_BUFFERS.get(), mayBlock);
-      return searchBlock(block, key, deletionSequence);
-    }
-    if (!mayBlock) {
+    Handle handle = index.readHandle(blockIndex);
+    boolean isLarge = handle.getStoredBytes() > BUFFER_BYTES;
+    if (isLarge && !mayBlock) {
       return Lookup.UNDECIDED;
     }
-    try (Arena arena = Arena.ofConfined()) {
-      ByteBuffer block = blocks.readBlock(handle, arena.allocate(handle.getStoredBytes()), true);
-      return searchBlock(block, key, deletionSequence);
-    }
+    BlockBuffer buffer = BLOCK_BUFFERS.get();
+    byte[] array = isLarge ? new byte[handle.getStoredBytes()] : buffer.array;
+    BlockCursor cursor = isLarge ? new BlockCursor() : buffer.cursor;
+    return blocks.readBlock(handle, array, mayBlock)
+            && cursor.openBlock(array, 0, handle.sizeBytes())
+        ? searchBlock(cursor, key, deletionSequence)
+        : Lookup.UNDECIDED;
   }
 
   /** The newest version of a key comes first. */
-  private static Lookup searchBlock(@Nullable ByteBuffer block, byte[] key, long deletionSequence) {
-    if (block == null || !TableFormat.hasPlainLayout(block)) {
-      return Lookup.UNDECIDED;
-    }
-    BlockCursor cursor = new BlockCursor(block);
+  private static Lookup searchBlock(BlockCursor cursor, byte[] key, long deletionSequence) {
     int order = -1;
     while (order < 0 && cursor.readNext()) {
-      order = cursor.compareKey(key);
+      order = cursor.compareKey(key, key.length);
     }
     if (order != 0) {
       return createMiss(deletionSequence);
@@ -117,25 +114,6 @@ final class TableReader implements AutoCloseable {
 
   private static Lookup createMiss(long deletionSequence) {
     return deletionSequence == NOT_DELETED ? Lookup.NOT_IN_TABLE : Lookup.DELETED;
-  }
-
-  /** Returns null if the table has only deleted ranges. */
-  private @Nullable SearchableBlock loadIndex() throws IOException {
-    long blockCount = blocks.getNumericProperty(TableFormat.DATA_BLOCK_COUNT_PROPERTY);
-    if (blockCount == 0) {
-      return null;
-    }
-    SearchableBlock loaded =
-        new SearchableBlock(
-            requirePlainLayout(loadBlock(blocks.requireMetaBlock(TableFormat.INDEX_BLOCK))),
-            blocks.getNumericProperty(TableFormat.INDEX_LACKS_KEY_TRAILERS_PROPERTY) == 0
-                ? TableFormat.KEY_TRAILER_BYTES
-                : 0,
-            blocks.getNumericProperty(TableFormat.INDEX_LACKS_VALUE_SIZES_PROPERTY) == 0);
-    if (loaded.entryCount != blockCount) {
-      throw new IOException("The index does not have one restart point per data block");
-    }
-    return loaded;
   }
 
   private ByteBuffer loadBlock(Handle handle) throws IOException {

@@ -1,0 +1,96 @@
+package io.tierflow.storage.state;
+
+import io.tierflow.storage.state.compaction.Compaction;
+import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.compaction.TableFile;
+import io.tierflow.storage.state.table.MergeInput;
+import io.tierflow.storage.state.table.TableMerger;
+import io.tierflow.storage.state.transfer.TransferDirectory;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One compaction. {@link TableMerger} writes the outputs and RocksDB installs them. RocksDB writes
+ * them itself in every unusual case, so it alone reports damage and a full disk.
+ *
+ * @param isStoreClosed ends the merge, since closing a store waits for it
+ */
+record CompactionJob(
+    RocksDatabase database,
+    ColumnFamilyHandle handle,
+    Compaction compaction,
+    BooleanSupplier isStoreClosed) {
+  private static final Logger LOG = LoggerFactory.getLogger(CompactionJob.class);
+
+  void runCompaction(boolean compressesBlocks, LongSupplier oldestSnapshotSequence)
+      throws RocksDBException {
+    Set<String> names =
+        compaction.inputs().stream().map(TableFile::name).collect(Collectors.toSet());
+    try (TableMerger merger =
+            new TableMerger(
+                compaction.outputLevel() == SortedRun.LAST_LEVEL,
+                compaction.maxFileBytes(),
+                () -> TransferDirectory.allocateTableName(database.directory()),
+                this::admitBytes);
+        CompactionOptions options = new CompactionOptions()) {
+      options
+          .setCompression(
+              compressesBlocks ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION)
+          .setOutputFileSizeLimit(compaction.maxFileBytes());
+      // A file of level 0 needs the epoch number of its inputs, which RocksDB's API does not tell.
+      TableMerger.Result result =
+          compressesBlocks || compaction.outputLevel() == 0
+              ? null
+              : tryMerge(merger, names, oldestSnapshotSequence);
+      try (var _ = CompactionService.offerResult(names, result, merger::deleteOutputs)) {
+        database
+            .db()
+            .compactFiles(options, handle, List.copyOf(names), compaction.outputLevel(), 0, null);
+      }
+    }
+  }
+
+  private TableMerger.@Nullable Result tryMerge(
+      TableMerger merger, Set<String> names, LongSupplier oldestSnapshotSequence) {
+    List<List<MergeInput>> runs =
+        new TableInspector(database.db(), handle).describeInputs(database.directory(), names);
+    List<MergeInput> inputs = runs.stream().flatMap(List::stream).toList();
+    long snapshotSequence = oldestSnapshotSequence.getAsLong();
+    if (inputs.size() < names.size()
+        || inputs.stream().anyMatch(input -> input.largestSequence() > snapshotSequence)) {
+      return null;
+    }
+    try {
+      return merger.mergeRuns(runs);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("RocksDB merges {}: {}", names, e.getMessage());
+      return null;
+    }
+  }
+
+  private void admitBytes(long byteCount) throws IOException {
+    RateLimiter limiter = database.options().compactionLimiter;
+    for (long remainingBytes = byteCount; remainingBytes > 0; ) {
+      if (isStoreClosed.getAsBoolean() || database.abortsCompactions().get()) {
+        throw new InterruptedIOException("The merge was aborted");
+      }
+      long grantedBytes = Math.min(remainingBytes, limiter.getSingleBurstBytes());
+      limiter.request(grantedBytes);
+      remainingBytes -= grantedBytes;
+    }
+  }
+}
