@@ -365,10 +365,16 @@ public final class SubscriptionCommands {
     answerDeferred();
   }
 
-  /** While the close is held or in the outbox it is the answer, and it names what was applied. */
+  /**
+   * While the close is held or in the outbox it is the answer, and it names what was applied. If
+   * the channel is in this slot, the entry can instead be the command that awaits this answer.
+   */
   private void answerUnknown(@Nullable Instance instance) {
-    if (Subscriptions.findHeldClose(instance, address.getKey()) == null
-        && outbox.findEntry(execution.getTransaction(), address.getKey()) == null) {
+    if (Subscriptions.findHeldClose(instance, address.getKey()) != null) {
+      return;
+    }
+    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), address.getKey());
+    if (entry == null || entry.getCommand().hasOpened() || entry.getCommand().hasDelivery()) {
       sendAnswer(SlotCommand.newBuilder().setUnknown(true));
     }
   }
