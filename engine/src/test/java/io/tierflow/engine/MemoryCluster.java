@@ -100,6 +100,11 @@ final class MemoryCluster {
   int minDelayMillis;
   int maxDelayMillis;
 
+  /** Commands to one partition queue for this long each, before their other delays. */
+  int slotCommandServiceMillis;
+
+  private final long[] busyUntilMillis = new long[2];
+
   /** May replace the payload of each command between slots. */
   UnaryOperator<ByteString> slotCommandInterceptor = UnaryOperator.identity();
 
@@ -531,9 +536,20 @@ final class MemoryCluster {
       for (int copy = 0; copy < copyCount; copy++) {
         // A duplicate may arrive long after the commands that followed the original.
         scheduleAction(
-            minDelayMillis + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
+            reserveServiceMillis(slot)
+                + minDelayMillis
+                + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
             () -> executeSlotCommand(slot, slotCommandInterceptor.apply(payload)));
       }
+    }
+
+    private long reserveServiceMillis(int slot) {
+      int target = getRoutedPartitionId(slot);
+      long queuedMillis = Math.max(0, busyUntilMillis[target] - nowMillis);
+      long delayMillis =
+          slotCommandServiceMillis == 0 ? 0 : queuedMillis + slotCommandServiceMillis;
+      busyUntilMillis[target] = nowMillis + delayMillis;
+      return delayMillis;
     }
 
     private void executeSlotCommand(int slot, ByteString payload) {

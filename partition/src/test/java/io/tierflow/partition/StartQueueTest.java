@@ -47,13 +47,44 @@ class StartQueueTest {
     assertThat(IntStream.range(0, 100).allMatch(_ -> runNext().isTask())).isTrue();
   }
 
+  @Test
+  void fewOutstandingRequestsGetAQuarterOfTheWorkBehindManySlotCommands() {
+    addCommands(false, 20_000);
+    addRequests(8);
+
+    int requestCount = 0;
+    for (int index = 0; index < 1_000; index++) {
+      int count = runNext().hasCaller() ? 1 : 0;
+      requestCount += count;
+      addRequests(count);
+    }
+
+    assertThat(requestCount).isBetween(245, 255);
+  }
+
+  @Test
+  void slotCommandsNeverOvertakeRequests() {
+    addRequests(100);
+    addCommands(false, 1);
+
+    assertThat(IntStream.range(0, 100).allMatch(_ -> runNext().hasCaller())).isTrue();
+  }
+
   private Command runNext() {
     Command command = queue.removeNext();
     queue.recordWork(command, WORK);
     return command;
   }
 
+  private void addRequests(int count) {
+    addCommands(false, true, count);
+  }
+
   private void addCommands(boolean isTask, int count) {
+    addCommands(isTask, false, count);
+  }
+
+  private void addCommands(boolean isTask, boolean hasCaller, int count) {
     for (int index = 0; index < count; index++) {
       queue.addCommand(
           new Command(0, null, 0) {
@@ -63,6 +94,11 @@ class StartQueueTest {
             @Override
             public boolean isTask() {
               return isTask;
+            }
+
+            @Override
+            public boolean hasCaller() {
+              return hasCaller;
             }
           });
     }

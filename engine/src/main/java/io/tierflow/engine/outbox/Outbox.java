@@ -70,6 +70,8 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   /** Below the sequence of any open that was written in this term. */
   private static final long SCANNED_SEQUENCE = 0;
 
+  private static final long NOT_SENT = Long.MIN_VALUE;
+
   private final EngineHost host;
   private final RecordKind kind;
   private final SignalGate signalGate;
@@ -141,6 +143,8 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     Target target;
     @Nullable Window window;
     long timeoutMillis;
+    long firstSentMillis = NOT_SENT;
+    long lastSentMillis;
     long resendAtMillis;
     long queueSequence = -1;
     boolean isResending;
@@ -192,9 +196,10 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     transaction.runAfterSuccess(() -> {
       TrackedEntry entry = trackedEntries.get(key);
       if (entry != null) {
-        timeouts.recordAnswer(
-            host.getRoutedPartitionId(entry.targetSlot),
-            host.getMonotonicMillis() - entry.trackedAtMillis);
+        int partitionId = host.getRoutedPartitionId(entry.targetSlot);
+        long nowMillis = host.getMonotonicMillis();
+        timeouts.recordAnswer(partitionId, nowMillis - entry.trackedAtMillis);
+        timeouts.recordProgress(partitionId, entry.firstSentMillis, nowMillis);
         Window window = entry.window;
         untrackEntry(key);
         if (window != null) {
@@ -294,6 +299,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private void restartEntry(TrackedEntry entry) {
     // The new owner or leader may not serve yet.
     entry.timeoutMillis = getFirstTimeoutMillis(entry);
+    entry.firstSentMillis = NOT_SENT;
     enqueueEntry(entry, true);
   }
 
@@ -389,7 +395,15 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private void startTimeout(Window window, TrackedEntry entry) {
     window.sentCount++;
-    entry.resendAtMillis = host.getMonotonicMillis() + entry.timeoutMillis;
+    entry.lastSentMillis = host.getMonotonicMillis();
+    if (entry.firstSentMillis == NOT_SENT) {
+      entry.firstSentMillis = entry.lastSentMillis;
+    }
+    scheduleResend(entry, entry.lastSentMillis);
+  }
+
+  private void scheduleResend(TrackedEntry entry, long nowMillis) {
+    entry.resendAtMillis = nowMillis + entry.timeoutMillis;
     entry.queueSequence = nextQueueSequence++;
     resendQueue.add(entry);
   }
@@ -412,7 +426,12 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     long nowMillis = host.getMonotonicMillis();
     while (!resendQueue.isEmpty() && resendQueue.first().resendAtMillis <= nowMillis) {
       TrackedEntry entry = resendQueue.first();
-      if (scanQueues.containsKey(entry.target) && !hasScanCapacity(entry.target)) {
+      if (timeouts.isQueued(
+          entry.target.partitionId(), entry.lastSentMillis, nowMillis - entry.timeoutMillis)) {
+        // It keeps its position in the window, so a slow target gets neither copies nor more.
+        resendQueue.remove(entry);
+        scheduleResend(entry, nowMillis);
+      } else if (scanQueues.containsKey(entry.target) && !hasScanCapacity(entry.target)) {
         evictEntry(entry);
       } else {
         entry.timeoutMillis = ResendTimeouts.getNextTimeoutMillis(entry.timeoutMillis);

@@ -6,7 +6,8 @@ import java.util.Map;
 /**
  * Chooses when an unanswered command is resent. A client may wait for it, so a command that a slot
  * move or a full queue has dropped is resent after a few round trips. A slow partition has long
- * round trips, and therefore gets no more copies.
+ * round trips, and therefore gets no more copies. Beyond the longest timeout, the order of its
+ * answers shows that a command is still queued.
  */
 public final class ResendTimeouts {
   public static final long MAX_TIMEOUT_MILLIS = 500;
@@ -15,6 +16,14 @@ public final class ResendTimeouts {
   private static final int GROWTH_DIVISOR = 8;
 
   private final Map<Integer, Long> roundTripMillisByPartitionId = new HashMap<>();
+  private final Map<Integer, Progress> progressByPartitionId = new HashMap<>();
+
+  private static final class Progress {
+    long answerMillis;
+
+    /** The latest first departure of an answered command. */
+    long sentMillis = Long.MIN_VALUE;
+  }
 
   public long getFirstTimeoutMillis(int partitionId) {
     long roundTripMillis =
@@ -33,5 +42,23 @@ public final class ResendTimeouts {
         partitionId,
         Math.min(delayMillis, MAX_TIMEOUT_MILLIS),
         (estimate, sample) -> Math.min(sample, estimate + 1 + estimate / GROWTH_DIVISOR));
+  }
+
+  /** {@code sentMillis} is the time of the first copy, because any copy can cause the answer. */
+  public void recordProgress(int partitionId, long sentMillis, long nowMillis) {
+    Progress progress = progressByPartitionId.computeIfAbsent(partitionId, _ -> new Progress());
+    progress.answerMillis = nowMillis;
+    progress.sentMillis = Math.max(progress.sentMillis, sentMillis);
+  }
+
+  /**
+   * Returns whether the partition has answered since {@code sinceMillis}, but no command that left
+   * after {@code sentMillis}. A command of that time, or its answer, then waits in a queue.
+   */
+  public boolean isQueued(int partitionId, long sentMillis, long sinceMillis) {
+    Progress progress = progressByPartitionId.get(partitionId);
+    return progress != null
+        && progress.answerMillis > sinceMillis
+        && progress.sentMillis <= sentMillis;
   }
 }

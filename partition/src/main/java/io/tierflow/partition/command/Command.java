@@ -63,7 +63,7 @@ public abstract class Command {
   void onDequeued() {}
 
   /** Returns whether a client learns of a failure. Any other command is repeated after one. */
-  boolean hasCaller() {
+  public boolean hasCaller() {
     return false;
   }
 

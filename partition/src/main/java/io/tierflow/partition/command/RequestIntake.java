@@ -206,7 +206,7 @@ public final class RequestIntake {
     }
 
     @Override
-    boolean hasCaller() {
+    public boolean hasCaller() {
       return true;
     }
 
