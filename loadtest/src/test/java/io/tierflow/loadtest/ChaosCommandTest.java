@@ -72,6 +72,19 @@ class ChaosCommandTest {
   }
 
   @Test
+  void restartsASurvivorBeforeTheLostZoneReturns() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(5, Defect.NONE)) {
+      CommandResult result = runChaos(cluster, "--scenario lose-zone-and-restart --downtime 200ms");
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      assertThat(cluster.getOperations())
+          .startsWith("pause 0", "pause 3", "kill 1", "start 1")
+          .endsWith("start 0", "start 3")
+          .hasSize(8);
+    }
+  }
+
+  @Test
   void reportsEachFaultAndTheWorst() throws IOException {
     try (FakeCluster cluster = new FakeCluster(3, Defect.NONE)) {
       CommandResult result = runChaos(cluster, "--scenario reconnect-workers --faults 2 --json");

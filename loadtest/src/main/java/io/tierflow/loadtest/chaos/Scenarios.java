@@ -15,7 +15,8 @@ public final class Scenarios implements Iterable<String> {
     scenarios.put("kill-beside-cold-node", new KillBesideColdNode());
     scenarios.put("pause-leader", new PauseLeader());
     scenarios.put("slow-leader", new SlowLeader());
-    scenarios.put("lose-zone", new LoseZone());
+    scenarios.put("lose-zone", new LoseZone(false));
+    scenarios.put("lose-zone-and-restart", new LoseZone(true));
     scenarios.put("lose-cpu", new LoseCpu());
     scenarios.put("pause-all", new PauseAll());
     scenarios.put("rolling-restart", new RollingRestart());
