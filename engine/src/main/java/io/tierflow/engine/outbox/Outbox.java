@@ -25,12 +25,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +67,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   /** Below the sequence of any open that was written in this term. */
   private static final long SCANNED_SEQUENCE = 0;
-
-  private static final long NOT_SENT = Long.MIN_VALUE;
 
   private final EngineHost host;
   private final RecordKind kind;
@@ -126,38 +122,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   /** Commands that stay unanswered must not delay new ones. */
   private record WindowId(Target target, boolean isForResends) {}
-
-  private static final class Window {
-    final SequencedSet<TrackedEntry> waitingEntries = new LinkedHashSet<>();
-
-    /** The entries that are neither answered nor timed out. */
-    int sentCount;
-  }
-
-  private static final class TrackedEntry {
-    final ByteString key;
-    final int targetSlot;
-    final int sizeBytes;
-    final long trackedAtMillis;
-    long purgeBoundMillis;
-    Target target;
-    @Nullable Window window;
-    long timeoutMillis;
-    long firstSentMillis = NOT_SENT;
-    long lastSentMillis;
-    long resendAtMillis;
-    long queueSequence = -1;
-    boolean isResending;
-
-    TrackedEntry(ByteString key, OutboxRecord record, Target target, long trackedAtMillis) {
-      this.target = target;
-      this.key = key;
-      this.targetSlot = record.getTargetSlot();
-      this.sizeBytes = record.getSerializedSize();
-      this.purgeBoundMillis = getBoundMillis(record);
-      this.trackedAtMillis = trackedAtMillis;
-    }
-  }
 
   private static final class UnscannedSlot {
     final int slot;
@@ -299,7 +263,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private void restartEntry(TrackedEntry entry) {
     // The new owner or leader may not serve yet.
     entry.timeoutMillis = getFirstTimeoutMillis(entry);
-    entry.firstSentMillis = NOT_SENT;
+    entry.firstSentMillis = TrackedEntry.NOT_SENT;
     enqueueEntry(entry, true);
   }
 
@@ -396,7 +360,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private void startTimeout(Window window, TrackedEntry entry) {
     window.sentCount++;
     entry.lastSentMillis = host.getMonotonicMillis();
-    if (entry.firstSentMillis == NOT_SENT) {
+    if (entry.firstSentMillis == TrackedEntry.NOT_SENT) {
       entry.firstSentMillis = entry.lastSentMillis;
     }
     scheduleResend(entry, entry.lastSentMillis);
