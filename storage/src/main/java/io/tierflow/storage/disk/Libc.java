@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
@@ -16,6 +17,8 @@ public final class Libc {
   private static final MethodHandle CLOSE = findFunction("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle ADVISE =
       findFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle ADVISE_MEMORY =
+      findFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SYNC_RANGE =
       findFunction("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SYSTEM_CALL =
@@ -33,6 +36,9 @@ public final class Libc {
   static final int POSIX_FADV_DONTNEED = 4;
   static final int RWF_NOWAIT = 8;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int O_NOATIME = 0x40000;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final long SYS_CACHESTAT = 451;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
@@ -42,9 +48,12 @@ public final class Libc {
 
   private Libc() {}
 
-  /** Returns a descriptor, or -1. */
+  /** Returns a descriptor, or -1. Only a file's owner may spare its reads the access time. */
   static int openForReading(MemorySegment path) {
-    return (int) call(() -> (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC));
+    int descriptor = (int) call(() -> (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC | O_NOATIME));
+    return descriptor >= 0
+        ? descriptor
+        : (int) call(() -> (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC));
   }
 
   public static void closeFile(int descriptor) {
@@ -86,6 +95,14 @@ public final class Libc {
       throw new OutOfMemoryError("Cannot allocate " + sizeBytes + " bytes");
     }
     return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+  }
+
+  /** Asks the kernel for huge pages, which spare random accesses most misses in the page table. */
+  @SuppressWarnings("restricted")
+  public static MemorySegment allocateHugePages(Arena arena, long sizeBytes) {
+    MemorySegment memory = allocateMemory(sizeBytes, HUGE_PAGE_BYTES);
+    call(() -> (int) ADVISE_MEMORY.invokeExact(memory.address(), sizeBytes, MADV_HUGEPAGE));
+    return memory.reinterpret(arena, Libc::freeMemory);
   }
 
   public static void freeMemory(MemorySegment memory) {

@@ -1,28 +1,27 @@
 package io.tierflow.storage.state;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.storage.state.table.Prefetches;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /** The address space of one write buffer, in pages that are not contiguous. */
 final class BufferMemory {
   private static final int PAGE_BYTES = PagePool.PAGE_BYTES;
 
   private final PagePool pool;
-  private final List<ByteBuffer> pages = new ArrayList<>();
+  private int[] pages = new int[4];
+  private int pageCount;
   private int endAddress;
-
-  /** Keeps the compiler from removing a prefetch. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetchedBits;
+  private ByteBuffer writtenSlab = ByteBuffer.allocate(0);
+  private ByteBuffer writeView = writtenSlab;
 
   BufferMemory(PagePool pool) {
     this.pool = pool;
   }
 
   long getSizeBytes() {
-    return (long) pages.size() * PAGE_BYTES;
+    return (long) pageCount * PAGE_BYTES;
   }
 
   /** Returns the address of {@code sizeBytes} that may span pages. */
@@ -30,7 +29,10 @@ final class BufferMemory {
     int address = endAddress;
     endAddress = Math.addExact(address, sizeBytes);
     while (getSizeBytes() < endAddress) {
-      pages.add(pool.takePage());
+      if (pageCount == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * pageCount);
+      }
+      pages[pageCount++] = pool.takePage();
     }
     return address;
   }
@@ -45,7 +47,7 @@ final class BufferMemory {
   }
 
   int getInt(int address) {
-    return pages.get(address / PAGE_BYTES).getInt(address % PAGE_BYTES);
+    return getSlab(address).getInt(getOffset(address));
   }
 
   /**
@@ -54,33 +56,30 @@ final class BufferMemory {
    */
   void prefetchLine(int address) {
     if (address < endAddress) {
-      prefetchedBits |= pages.get(address / PAGE_BYTES).get(address % PAGE_BYTES);
+      Prefetches.consumeBits(getSlab(address).get(getOffset(address)));
     }
   }
 
   void putInt(int address, int value) {
-    pages.get(address / PAGE_BYTES).putInt(address % PAGE_BYTES, value);
+    getSlab(address).putInt(getOffset(address), value);
   }
 
   void writeBytes(int address, ByteString source) {
     for (int offset = 0; offset < source.size(); ) {
-      int position = (address + offset) % PAGE_BYTES;
-      int length = Math.min(source.size() - offset, PAGE_BYTES - position);
-      ByteBuffer page = pages.get((address + offset) / PAGE_BYTES);
+      int start = address + offset;
+      int length = Math.min(source.size() - offset, PAGE_BYTES - start % PAGE_BYTES);
       ByteString part =
           length == source.size() ? source : source.substring(offset, offset + length);
-      part.copyTo(page.position(position));
+      part.copyTo(getWriteView(start).position(getOffset(start)));
       offset += length;
     }
   }
 
   void readBytes(int address, byte[] target, int targetOffset, int sizeBytes) {
     for (int offset = 0; offset < sizeBytes; ) {
-      int position = (address + offset) % PAGE_BYTES;
-      int length = Math.min(sizeBytes - offset, PAGE_BYTES - position);
-      pages
-          .get((address + offset) / PAGE_BYTES)
-          .get(position, target, targetOffset + offset, length);
+      int start = address + offset;
+      int length = Math.min(sizeBytes - offset, PAGE_BYTES - start % PAGE_BYTES);
+      getSlab(start).get(getOffset(start), target, targetOffset + offset, length);
       offset += length;
     }
   }
@@ -92,7 +91,28 @@ final class BufferMemory {
   }
 
   void releasePages() {
-    pool.returnPages(pages);
-    pages.clear();
+    while (pageCount > 0) {
+      pool.returnPage(pages[--pageCount]);
+    }
+    pages = new int[0];
+  }
+
+  private ByteBuffer getSlab(int address) {
+    return pool.getSlab(pages[address / PAGE_BYTES]);
+  }
+
+  private int getOffset(int address) {
+    return PagePool.getOffsetInSlab(pages[address / PAGE_BYTES]) + address % PAGE_BYTES;
+  }
+
+  /** A ByteString copies only to a buffer's position. Most writes continue in the same slab. */
+  @SuppressWarnings("ReferenceEquality")
+  private ByteBuffer getWriteView(int address) {
+    ByteBuffer slab = getSlab(address);
+    if (slab != writtenSlab) {
+      writtenSlab = slab;
+      writeView = slab.duplicate();
+    }
+    return writeView;
   }
 }

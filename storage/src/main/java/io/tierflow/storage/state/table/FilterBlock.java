@@ -48,6 +48,11 @@ final class FilterBlock {
     return block;
   }
 
+  /** Returns a byte of the line that {@link #mayContain} reads. */
+  int loadLine(long hash) {
+    return bits.get(selectLineOffset(hash, lineCount));
+  }
+
   boolean mayContain(long hash) {
     int lineOffset = selectLineOffset(hash, lineCount);
     int probe = (int) (hash >>> Integer.SIZE);

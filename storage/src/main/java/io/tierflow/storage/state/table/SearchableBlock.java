@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 
 /** A block in which every entry is a restart point, and so has its whole key. Thread-safe. */
 final class SearchableBlock {
+  private static final int MAX_PREFETCH_COUNT = 128;
+
   final int entryCount;
   private final ByteBuffer block;
   private final int restartsOffset;
@@ -29,7 +31,12 @@ final class SearchableBlock {
     int bucket = directory.findBucket(PrefixDirectory.getPrefix(key));
     int low = directory.countKeysBelow(bucket);
     int high = directory.countKeysBelow(bucket + 1);
+    boolean isPrefetched = false;
     while (low < high) {
+      if (!isPrefetched && high - low <= MAX_PREFETCH_COUNT) {
+        isPrefetched = true;
+        prefetchEntries(low, high);
+      }
       int middle = (low + high) >>> 1;
       int entry = findEntry(middle);
       int order = compareBytes(findKey(entry), (int) readVarint(entry) - keyTrailerBytes, key);
@@ -56,6 +63,19 @@ final class SearchableBlock {
   int compareValue(int index, byte[] other) {
     int entry = findEntry(index);
     return compareBytes(findValue(entry), (int) readVarint(skipVarint(entry)), other);
+  }
+
+  /** The misses of a short loop overlap, whereas each step of a search waits for two in series. */
+  private void prefetchEntries(int start, int end) {
+    int bits = 0;
+    for (int index = start; index < end; index += FilterBlock.LINE_BYTES / Integer.BYTES) {
+      bits |= findEntry(index);
+    }
+    int lastEntry = findEntry(end - 1);
+    for (int offset = findEntry(start); offset < lastEntry; offset += FilterBlock.LINE_BYTES) {
+      bits |= block.get(offset);
+    }
+    Prefetches.consumeBits(bits);
   }
 
   /** Returns the offset of the key's length, which follows the shared prefix's length of 0. */

@@ -33,8 +33,8 @@ final class TableReader implements AutoCloseable {
     final BlockCursor cursor = new BlockCursor();
   }
 
-  final byte[] smallestKey;
   final byte[] largestKey;
+  private final byte[] smallestKey;
   private final MetadataBudget budget;
   private final NativeFile file;
   private final List<MemorySegment> allocations = new ArrayList<>();
@@ -65,12 +65,24 @@ final class TableReader implements AutoCloseable {
     }
   }
 
-  /** {@code key} is within this table's bounds, and has the {@link KeyHash} {@code hash}. */
+  /** Returns bits without a meaning. */
+  int prefetchFilter(long hash) {
+    return filter == null ? 0 : filter.loadLine(hash);
+  }
+
+  /** {@code hash} is the {@link KeyHash} of {@code key}. */
   Lookup findKey(byte[] key, long hash, boolean mayBlock) {
     long deletionSequence = rangeDeletions == null ? NOT_DELETED : rangeDeletions.findSequence(key);
-    if (deletionSequence != NOT_DELETED && Arrays.equals(key, largestKey)) {
-      // The bound may be the exclusive end at which a compaction has cut the range.
-      return Lookup.UNDECIDED;
+    // A range can exceed the file's bounds, and applies only within them.
+    if (deletionSequence != NOT_DELETED) {
+      int order = Arrays.compareUnsigned(key, largestKey);
+      if (order > 0 || Arrays.compareUnsigned(key, smallestKey) < 0) {
+        return Lookup.NOT_IN_TABLE;
+      }
+      if (order == 0) {
+        // The bound may be the exclusive end at which a compaction has cut the range.
+        return Lookup.UNDECIDED;
+      }
     }
     if (index == null
         || (filter != null && key.length <= KeyHash.MAX_KEY_BYTES && !filter.mayContain(hash))) {
