@@ -19,7 +19,9 @@ final class BlockCursor {
 
   /** Returns false if the block in this part of {@code array} has another layout. */
   boolean openBlock(byte[] array, int start, int sizeBytes) {
-    int restartCount = (int) TableFormat.INTS.get(array, start + sizeBytes - Integer.BYTES);
+    int restartCount =
+        TableFormat.decodeRestartCount(
+            (int) TableFormat.INTS.get(array, start + sizeBytes - Integer.BYTES));
     block = array;
     offset = start;
     entriesEnd = start + TableFormat.findEntriesEnd(sizeBytes, restartCount);

@@ -27,6 +27,7 @@ public final class DirectTables {
   private final MetadataBudget budget;
   private final Map<String, TableReader> readersByName = new HashMap<>();
   private volatile @Nullable TableView view;
+  private boolean hasLoggedFailure;
 
   public DirectTables(Path directory, MetadataBudget budget) {
     this.directory = directory;
@@ -63,7 +64,10 @@ public final class DirectTables {
         }
       }
     } catch (IOException e) {
-      LOG.debug("RocksDB serves the reads of a store: {}", e.getMessage());
+      if (!hasLoggedFailure) {
+        hasLoggedFailure = true;
+        LOG.info("RocksDB serves the reads of a store, which is slower: {}", e.getMessage());
+      }
       closeTables();
       return;
     }

@@ -20,7 +20,7 @@ final class SearchableBlock {
     this.block = block;
     this.keyTrailerBytes = keyTrailerBytes;
     this.hasValueSizes = hasValueSizes;
-    entryCount = block.getInt(block.limit() - Integer.BYTES);
+    entryCount = TableFormat.decodeRestartCount(block.getInt(block.limit() - Integer.BYTES));
     BlockReader.requirePlainLayout(TableFormat.hasPlainLayout(entryCount));
     restartsOffset = TableFormat.findEntriesEnd(block.limit(), entryCount);
     directory = new PrefixDirectory(entryCount, this::readPrefix);

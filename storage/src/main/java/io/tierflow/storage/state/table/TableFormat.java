@@ -57,6 +57,7 @@ public final class TableFormat {
   static final String INDEX_LACKS_KEY_TRAILERS_PROPERTY = "rocksdb.index.key.is.user.key";
   static final String INDEX_LACKS_VALUE_SIZES_PROPERTY = "rocksdb.index.value.is.delta.encoded";
 
+  private static final int UNIFORM_KEYS_FLAG = 1 << 29;
   private static final int CHECKSUM_MASK = 0xA282EAD8;
 
   private TableFormat() {}
@@ -96,7 +97,14 @@ public final class TableFormat {
     return blockBytes - Integer.BYTES * (restartCount + 1);
   }
 
-  /** The four highest bits of the restart count select other layouts of a block's entries. */
+  /**
+   * The four highest bits of a block's last integer are flags. One is a hint that the keys are
+   * evenly distributed, and the others select other layouts of the entries.
+   */
+  static int decodeRestartCount(int lastInteger) {
+    return lastInteger & ~UNIFORM_KEYS_FLAG;
+  }
+
   static boolean hasPlainLayout(int restartCount) {
     return restartCount >>> 28 == 0;
   }

@@ -32,6 +32,13 @@ class TableReaderTest {
     assertThat(countFoundKeys(writeTable("", "nullptr"))).isEqualTo(KEY_COUNT);
   }
 
+  /** A high threshold makes RocksDB mark these keys as evenly distributed. */
+  @Test
+  void findsEachKeyInAnIndexWithTheMarkOfUniformKeys() throws Exception {
+    assertThat(countFoundKeys(writeTable("uniform_cv_threshold=1000", "nullptr")))
+        .isEqualTo(KEY_COUNT);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "separate_key_value_in_data_block=true, nullptr",
