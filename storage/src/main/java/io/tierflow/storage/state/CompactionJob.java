@@ -1,16 +1,18 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.table.MergeInput;
 import io.tierflow.storage.state.table.TableMerger;
-import io.tierflow.storage.state.transfer.TransferDirectory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -35,6 +37,20 @@ record CompactionJob(
     Compaction compaction,
     BooleanSupplier isStoreClosed) {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionJob.class);
+  private static final String OUTPUT_PREFIX = "merge-";
+  private static final AtomicLong LAST_OUTPUT_ID = new AtomicLong();
+
+  static Path allocateOutputName(Path directory) {
+    return directory.resolve(OUTPUT_PREFIX + LAST_OUTPUT_ID.incrementAndGet() + ".sst");
+  }
+
+  /** Deletes what the merges of an earlier process have left. */
+  static void deleteOutputs(Path directory) {
+    DiskFileStore files = new DiskFileStore(directory);
+    files.listFiles().stream()
+        .filter(name -> name.startsWith(OUTPUT_PREFIX))
+        .forEach(files::deleteFile);
+  }
 
   void runCompaction(boolean compressesBlocks, LongSupplier oldestSnapshotSequence)
       throws RocksDBException {
@@ -44,7 +60,7 @@ record CompactionJob(
             new TableMerger(
                 compaction.outputLevel() == SortedRun.LAST_LEVEL,
                 compaction.maxFileBytes(),
-                () -> TransferDirectory.allocateTableName(database.directory()),
+                () -> allocateOutputName(database.directory()),
                 this::admitBytes);
         CompactionOptions options = new CompactionOptions()) {
       options

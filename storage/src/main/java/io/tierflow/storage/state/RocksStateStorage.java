@@ -48,6 +48,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   RocksStateStorage(OpenedDatabase opened, Volume volume) {
     database = opened.database();
     TransferDirectory.deleteAll(database.directory());
+    CompactionJob.deleteOutputs(database.directory());
     if (!PageCache.supportsNonBlockingReads(database.directory().resolve("CURRENT"))) {
       LOG.warn(
           "The file system of {} has no non-blocking reads, so each read of a table waits for a thread pool. ext4 and XFS are faster",

@@ -27,7 +27,6 @@ import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
-import io.tierflow.storage.state.transfer.TransferDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,7 +124,7 @@ class CompactionJobTest {
 
     assertThat(store.getAll(List.of(createKey(9), createKey(10))))
         .containsExactly(null, createValue(10, 0, 100));
-    assertThat(directory).isDirectoryNotContaining("glob:**/transfer-*");
+    assertThat(directory).isDirectoryNotContaining("glob:**/merge-*");
   }
 
   @Test
@@ -141,13 +140,13 @@ class CompactionJobTest {
 
     assertThat(damages).isNotEmpty();
     assertThat(getFiles(store)).isEqualTo(files);
-    assertThat(directory).isDirectoryNotContaining("glob:**/transfer-*");
+    assertThat(directory).isDirectoryNotContaining("glob:**/merge-*");
   }
 
   @Test
   void startDeletesTheOutputsOfAnInterruptedMerge() throws IOException {
     storage.close();
-    Path output = Files.write(TransferDirectory.allocateTableName(directory), new byte[100]);
+    Path output = Files.write(CompactionJob.allocateOutputName(directory), new byte[100]);
 
     openStorage();
 

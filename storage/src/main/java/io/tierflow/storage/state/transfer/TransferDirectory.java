@@ -22,11 +22,6 @@ public record TransferDirectory(Path path) {
     return new TransferDirectory(databaseDirectory.resolve(PREFIX + LAST_ID.incrementAndGet()));
   }
 
-  /** Returns an unused name for a merged table. A start of any release deletes such a file. */
-  public static Path allocateTableName(Path databaseDirectory) {
-    return databaseDirectory.resolve(PREFIX + LAST_ID.incrementAndGet() + ".sst");
-  }
-
   /** Deletes what the transfers of an earlier process have left. */
   public static void deleteAll(Path databaseDirectory) {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(databaseDirectory, PREFIX + "*")) {
