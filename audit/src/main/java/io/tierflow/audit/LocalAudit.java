@@ -1,11 +1,14 @@
 package io.tierflow.audit;
 
+import io.tierflow.audit.faults.ArchivePoints;
 import io.tierflow.audit.faults.Backups;
 import io.tierflow.audit.faults.Exporter;
 import io.tierflow.audit.faults.Fault;
 import io.tierflow.audit.faults.FaultInjector;
 import io.tierflow.audit.faults.FaultLog;
 import io.tierflow.audit.faults.LocalCluster;
+import io.tierflow.audit.faults.RestorePoints;
+import io.tierflow.audit.faults.Restores;
 import io.tierflow.audit.history.BackupWindow;
 import io.tierflow.audit.history.HistoryFiles;
 import io.tierflow.audit.recorder.Recorder;
@@ -13,6 +16,9 @@ import io.tierflow.audit.recorder.RestoreRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -33,6 +39,12 @@ final class LocalAudit implements Callable<Integer> {
   private static final List<String> HISTORY_LEVELS = List.of("instances", "elements", "variables");
   private static final int MAX_RESTORED_NODE_COUNT = 4;
   private static final int MAX_RESTORED_PARTITION_COUNT = 9;
+
+  /** A later restore would let the messages expire that the point has buffered. */
+  private static final Duration MAX_POINT_AGE = Duration.ofMinutes(6);
+
+  /** {@code option} selects the point for {@code tierflow restore}. */
+  private record PendingRestore(BackupWindow point, String option, Instant deadline) {}
 
   @Mixin RecordingOptions options = new RecordingOptions();
 
@@ -71,6 +83,11 @@ final class LocalAudit implements Callable<Integer> {
       description = "How many of the last backups are restored. 0 takes none. Default: 2.")
   int restoreCount = 2;
 
+  @Option(
+      names = "--archive",
+      description = "Restore points of the log archive instead of backups.")
+  boolean isArchiving;
+
   @Option(names = "--no-events", description = "Run no export, and count nothing in the index.")
   boolean isSkippingEvents;
 
@@ -82,7 +99,7 @@ final class LocalAudit implements Callable<Integer> {
           "--nodes must be at least 3, and " + clusterDirectory + " must not exist");
     }
     List<Fault> faults = selectFaults();
-    Backups backups;
+    List<PendingRestore> restores;
     try (LocalCluster cluster =
         new LocalCluster(
             launcher,
@@ -91,12 +108,12 @@ final class LocalAudit implements Callable<Integer> {
             basePort,
             faults.contains(Fault.STEP_CLOCKS) ? libfaketime : null,
             Map.of())) {
-      backups = recordUnderFaults(cluster, faults);
+      restores = recordUnderFaults(cluster, faults);
     }
     Random random = new Random(seed);
-    for (BackupWindow backup : backups.getCompleted().stream().limit(restoreCount).toList()) {
-      if (!backups.isTooOld(backup)) {
-        recordRestore(backups, backup, random);
+    for (PendingRestore restore : restores) {
+      if (Instant.now().isBefore(restore.deadline())) {
+        recordRestore(restore, random);
       }
     }
     return new Main()
@@ -121,15 +138,17 @@ final class LocalAudit implements Callable<Integer> {
     return faults;
   }
 
-  private Backups recordUnderFaults(LocalCluster cluster, List<Fault> faults)
+  private List<PendingRestore> recordUnderFaults(LocalCluster cluster, List<Fault> faults)
       throws IOException, InterruptedException {
     cluster.startNodes();
     cluster.initCluster();
     Recorder recorder =
         options.startRecorder(cluster.getAddresses(), List.of(cluster.getDuplicateAddress()));
     FaultLog faultLog = FaultLog.createEmpty();
-    Backups backups =
-        new Backups(cluster, recorder, faultLog, options.outputDirectory.resolve("backups"));
+    RestorePoints points =
+        isArchiving
+            ? new ArchivePoints(cluster, recorder, getBackupLocation(), seed)
+            : new Backups(cluster, recorder, faultLog, getBackupLocation());
     Exporter exporter =
         new Exporter(cluster, new HistoryFiles(options.outputDirectory), faultLog, seed);
     if (!isSkippingEvents) {
@@ -146,28 +165,41 @@ final class LocalAudit implements Callable<Integer> {
                 cluster.runOperation("history", "set", "--level=" + level);
               }
               if (restoreCount > 0) {
-                backups.startBackup();
+                points.addPoint();
               }
             });
     recorder.drainCases();
+    List<PendingRestore> restores = new ArrayList<>();
     try {
       if (!isSkippingEvents) {
         recorder.recordCounts();
         exporter.finishExport();
       }
       if (restoreCount > 0) {
-        backups.finishBackups();
+        for (BackupWindow point : points.finishPoints(restoreCount)) {
+          Duration age = Duration.ofNanos((recorder.getMicros() - point.startMicros()) * 1000);
+          restores.add(
+              new PendingRestore(
+                  point,
+                  points.getRestoreOption(point),
+                  Instant.now().plus(MAX_POINT_AGE).minus(age)));
+        }
       }
     } catch (IOException exception) {
       faultLog.addRecoveryFailure("after the load: " + exception.getMessage());
     }
     recorder.finishRecording(faultLog.faultCounts(), faultLog.recoveryFailures());
-    return backups;
+    return restores;
   }
 
-  private void recordRestore(Backups backups, BackupWindow backup, Random random)
+  private Path getBackupLocation() {
+    return options.outputDirectory.resolve("backups").toAbsolutePath();
+  }
+
+  private void recordRestore(PendingRestore restore, Random random)
       throws IOException, InterruptedException {
     HistoryFiles files = new HistoryFiles(options.outputDirectory);
+    BackupWindow backup = restore.point();
     int partitionCount = random.nextInt(1, MAX_RESTORED_PARTITION_COUNT + 1);
     try (LocalCluster cluster =
         new LocalCluster(
@@ -179,7 +211,7 @@ final class LocalAudit implements Callable<Integer> {
             Map.of("partitions", String.valueOf(partitionCount), "warm-up", "0s"))) {
       cluster.startNodes();
       cluster.initCluster();
-      backups.restoreBackup(backup, cluster, random);
+      Restores.restorePoint(getBackupLocation(), restore.option(), cluster, random);
       new RestoreRecorder(options.createSettings(cluster.getAddresses(), List.of()), files, backup)
           .recordRestoredCluster();
     }

@@ -5,20 +5,12 @@ import io.tierflow.audit.history.BackupWindow;
 import io.tierflow.audit.recorder.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Takes backups while faults happen, and restores them into other clusters. */
-public final class Backups {
-  /** A later restore would let the messages expire that the backup has buffered. */
-  private static final Duration MAX_AGE = Duration.ofMinutes(6);
-
-  private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(3);
-
+/** Starts a backup before each fault. */
+public final class Backups implements RestorePoints {
   private final LocalCluster cluster;
   private final Recorder recorder;
   private final FaultLog faultLog;
@@ -30,11 +22,12 @@ public final class Backups {
     this.cluster = cluster;
     this.recorder = recorder;
     this.faultLog = faultLog;
-    this.location = location.toAbsolutePath();
+    this.location = location;
   }
 
   /** Returns at once, and does nothing while the previous command runs. */
-  public void startBackup() throws IOException, InterruptedException {
+  @Override
+  public void addPoint() throws IOException, InterruptedException {
     if (!creation.isRunning()) {
       creation.awaitEnd();
       creation.startAction(() -> {
@@ -46,11 +39,13 @@ public final class Backups {
   }
 
   /** One backup runs at a time, so a last one shows that none is stuck. */
-  public void finishBackups() throws IOException, InterruptedException {
+  @Override
+  public List<BackupWindow> finishPoints(int maxCount) throws IOException, InterruptedException {
     creation.awaitEnd();
     if (createBackup().isEmpty()) {
       throw new IOException("a backup failed without a fault");
     }
+    return completed.reversed().stream().limit(maxCount).toList();
   }
 
   /** Returns nothing if the backup has failed, or the command has lost all nodes. */
@@ -62,39 +57,8 @@ public final class Backups {
         new BackupWindow(backup.required("id").asText(), startMicros, recorder.getMicros()));
   }
 
-  /** Returns the completed backups, the newest first. */
-  public List<BackupWindow> getCompleted() {
-    return List.copyOf(completed).reversed();
-  }
-
-  public boolean isTooOld(BackupWindow backup) {
-    return recorder.getMicros() - backup.startMicros() > MAX_AGE.toNanos() / 1000;
-  }
-
-  /** Restores {@code backup} into the new cluster, and kills one of its nodes meanwhile. */
-  public void restoreBackup(BackupWindow backup, LocalCluster target, Random random)
-      throws IOException, InterruptedException {
-    int nodeCount = target.getAddresses().size();
-    System.err.printf("%s restore of %s into %d nodes%n", Instant.now(), backup.id(), nodeCount);
-    String source = "--from=" + location;
-    String id = "--backup=" + backup.id();
-    repeatCommand(target, "restore", source, id);
-    Thread.sleep(random.nextLong(2000));
-    target.signalNodes("KILL", List.of(random.nextInt(nodeCount)));
-    target.startNodes();
-    repeatCommand(target, "restore", source, id, "--wait");
-    repeatCommand(target, "restore", "finish");
-  }
-
-  private static void repeatCommand(LocalCluster target, String... words)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + RESTORE_TIMEOUT.toNanos();
-    while (!target.runOperation(words)) {
-      target.checkNodesRun();
-      if (System.nanoTime() > deadlineNanos) {
-        throw new IOException(List.of(words) + " failed for " + RESTORE_TIMEOUT);
-      }
-      Thread.sleep(1000);
-    }
+  @Override
+  public String getRestoreOption(BackupWindow point) {
+    return "--backup=" + point.id();
   }
 }

@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -104,13 +103,18 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs a command against this cluster, and returns whether it succeeded. */
   public boolean runOperation(String... words) throws IOException, InterruptedException {
-    return runCommand(createOperation(words));
+    return runCommand(prependLauncher(appendWord(words, getAddressOption())));
   }
 
   /** Returns the output of a command with {@code --json}, or nothing if the command fails. */
   Optional<JsonNode> runJsonCommand(String... words) throws IOException, InterruptedException {
-    Process process =
-        startCommand(Stream.concat(Stream.of(words), Stream.of("--json")).toArray(String[]::new));
+    return runOfflineJsonCommand(appendWord(words, getAddressOption()));
+  }
+
+  /** The same for a command that calls no node. */
+  Optional<JsonNode> runOfflineJsonCommand(String... words)
+      throws IOException, InterruptedException {
+    Process process = startProcess(appendWord(words, "--json"));
     if (!process.waitFor(COMMAND_TIMEOUT)) {
       process.destroyForcibly();
       throw new IOException(List.of(words) + " still ran after " + COMMAND_TIMEOUT);
@@ -122,19 +126,26 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a command against this cluster. The caller reads its standard output. */
   Process startCommand(String... words) throws IOException {
-    return createCommand(createOperation(words))
+    return startProcess(appendWord(words, getAddressOption()));
+  }
+
+  private Process startProcess(String... words) throws IOException {
+    return createCommand(prependLauncher(words))
         .redirectErrorStream(false)
         .redirectError(appendToFile(directory.resolve("commands.log")))
         .start();
   }
 
-  private Object[] createOperation(String... words) {
-    return Stream.of(
-            Stream.of(launcher.toString()),
-            Stream.of(words),
-            Stream.of("--address", String.join(",", getAddresses())))
-        .flatMap(Function.identity())
-        .toArray();
+  private String getAddressOption() {
+    return "--address=" + String.join(",", getAddresses());
+  }
+
+  private static String[] appendWord(String[] words, String word) {
+    return Stream.concat(Stream.of(words), Stream.of(word)).toArray(String[]::new);
+  }
+
+  private Object[] prependLauncher(String[] words) {
+    return Stream.concat(Stream.of(launcher), Stream.of(words)).toArray();
   }
 
   void startNode(int nodeId) throws IOException {

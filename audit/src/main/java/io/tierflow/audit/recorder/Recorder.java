@@ -8,6 +8,7 @@ import io.tierflow.audit.history.HistoryWriter;
 import io.tierflow.audit.history.Outcome;
 import io.tierflow.audit.history.StatusSample;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,10 +212,11 @@ public final class Recorder {
       });
       if (sampleCount % 20 == 0) {
         System.err.printf(
-            "%d s: %d events, %d open instances%s%n",
+            "%d s: %d events, %d open instances, load average %.0f%s%n",
             session.getMicros() / 1_000_000,
             session.history.getEventCount(),
             session.openCases.size(),
+            ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
             session.isDraining ? ", draining" : "");
       }
       Session.sleepMillis(STATUS_PERIOD_MILLIS);
