@@ -79,7 +79,8 @@ Demand is now compared with an *established* rate, which follows the peak upward
 Two more causes of late refusals were found on the way:
 
 - An overload that ended for a moment began again as a slowdown, with a new backlog of 3 s, because the peak was still that from before the loss. An overload now sets the peak to the rate that it shows.
-- At half the capacity, the backlog of `max-slowdown` takes 3 s to serve, and calls were refused after 2 s. The limit is now 3.5 s, so that loss refuses only on arrival. New calls are refused for up to 1.5 s longer in return.
+- At half the capacity, the backlog of `max-slowdown` takes 3 s to serve, and calls were refused after 2 s. I raised that to 3.5 s, which passed in virtual time and **lost on real nodes**:
+  in `lose-cpu`, partitions lose unequal shares, and the refusals' p99 was 3.7 s. A backlog is now served completely if that takes at most 6 s, and is otherwise dropped after 2 s as before. In return, a partition can refuse all new calls for those 6 s.
 
 | Real processes, three nodes on 3 shared cores of a busy machine, scale 0.15 to 0.9, alternately | p99 / longest refusal, ms | Served per second |
 | --- | --- | --- |

@@ -37,6 +37,12 @@ final class OverloadDetector {
   private static final double MAX_QUIET_SECONDS = 3;
   private static final int QUIET_CALL_COUNT = 100;
 
+  /**
+   * The backlog from before an overload is served if that takes at most this long, so that calls
+   * are refused only on arrival. A longer one would keep all new calls out.
+   */
+  private static final double MAX_DRAIN_SECONDS = 6;
+
   private final double maxSlowdownSeconds;
 
   private long windowStartNanos;
@@ -47,6 +53,7 @@ final class OverloadDetector {
   // Since the last window without a backlog.
   private int backlogWindowCount;
   private double backlogSeconds;
+  private long backlogAnswerCount;
 
   /** Arrivals less answers. Unlike the backlog, it does not fall when calls time out. */
   private long excessCount;
@@ -63,6 +70,7 @@ final class OverloadDetector {
   private double establishedRate;
 
   private long overloadEndNanos;
+  private boolean beganWithLongBacklog;
 
   OverloadDetector(long maxSlowdownMillis, long nowNanos) {
     maxSlowdownSeconds = (double) maxSlowdownMillis / 1_000;
@@ -84,6 +92,11 @@ final class OverloadDetector {
   /** While true, only few calls may wait for credit. */
   boolean isOverloaded(long nowNanos) {
     return nowNanos < overloadEndNanos;
+  }
+
+  /** While true, calls that have waited for long are refused. */
+  boolean isDroppingBacklog(long nowNanos) {
+    return beganWithLongBacklog && isOverloaded(nowNanos);
   }
 
   /** Returns the least time in which the partition can answer {@code callCount} calls, or 0. */
@@ -128,18 +141,24 @@ final class OverloadDetector {
     if (backlogCount == 0) {
       backlogWindowCount = 0;
       backlogSeconds = 0;
+      backlogAnswerCount = 0;
       excessCount = 0;
       maxExcessCount = 0;
       return;
     }
 
     backlogWindowCount++;
+    backlogAnswerCount += answerCount;
     excessCount += arrivalCount - answerCount;
     backlogSeconds += Math.min(seconds, MAX_COUNTED_WINDOW_SECONDS);
     boolean isGraceOver =
         newDemandWindowCount >= MIN_WINDOW_COUNT
             || (backlogWindowCount >= MIN_WINDOW_COUNT && backlogSeconds >= maxSlowdownSeconds);
     if (isGraceOver && backlogCount > rate * MAX_DELAY_SECONDS && excessCount > maxExcessCount) {
+      if (!isOverloaded(nowNanos)) {
+        beganWithLongBacklog =
+            backlogCount * backlogSeconds > MAX_DRAIN_SECONDS * (double) backlogAnswerCount;
+      }
       extendOverload(nowNanos);
     }
 

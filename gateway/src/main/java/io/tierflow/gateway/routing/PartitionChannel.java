@@ -1,7 +1,7 @@
 package io.tierflow.gateway.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.gateway.routing.AdmissionGates.Admission;
 import io.tierflow.protocol.Limits;
@@ -20,11 +20,8 @@ public final class PartitionChannel {
   /** The same for a call to a starved slot. */
   private static final double MAX_STARVED_BACKLOG = 1;
 
-  /**
-   * Otherwise the backlog from before an overload would keep all new calls out until it drains. At
-   * half the capacity, that of the default {@code max-slowdown} is served within this time.
-   */
-  private static final long MAX_OVERLOAD_WAIT_NANOS = MILLISECONDS.toNanos(3_500);
+  /** See {@link OverloadDetector#isDroppingBacklog}. */
+  private static final long MAX_OVERLOAD_WAIT_NANOS = SECONDS.toNanos(2);
 
   public final int partitionId;
   public final LeaderLink link;
@@ -247,7 +244,8 @@ public final class PartitionChannel {
     }
     RequestBatch.Builder batch = takeNotices();
     long batchBytes = 0;
-    long maxWaitNanos = overload.isOverloaded(nowNanos) ? MAX_OVERLOAD_WAIT_NANOS : Long.MAX_VALUE;
+    long maxWaitNanos =
+        overload.isDroppingBacklog(nowNanos) ? MAX_OVERLOAD_WAIT_NANOS : Long.MAX_VALUE;
     for (Call call : calls.takeDueCalls(nowNanos, maxWaitNanos, onTooLate)) {
       if (batchBytes > Limits.BATCH_BYTES) {
         link.sendToLeader(batch);

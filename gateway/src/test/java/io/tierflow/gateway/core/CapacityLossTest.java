@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.gateway.call.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CapacityLossTest extends OfferedLoadTestBase {
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5})
-  void theLossOfHalfTheCapacityIsRefusedOnArrival(int callsPerMillisecond) {
+  @CsvSource({"3,2", "4,2", "5,2", "4,3.3"})
+  void aLossOfUpToTwoThirdsOfTheCapacityIsRefusedOnArrival(int callsPerMillisecond, double factor) {
     fixture.serviceNanos = 1_000_000_000 / 5_100;
     offerLoad(callsPerMillisecond, 4_000);
-    fixture.slowDown(60_000, 2);
+    fixture.slowDown(60_000, factor);
     offerLoad(callsPerMillisecond, 12_000);
 
     assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
