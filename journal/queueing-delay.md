@@ -88,3 +88,7 @@ Two more causes of late refusals were found on the way:
 | After | 110 / 336; 81 / 250 | 18,727; 14,759 |
 
 Those runs show no harm, and no more: their step was steep enough for the old rule. The machine's other load doubled during the last one.
+
+`lose-cpu` at scale 1.8 on three nodes of 4 cores, beside builds that took further CPU, **still misses the target**: the refusals' median was 11 ms and their p99 3.4 s, in one run. Goodput was 26,000 to 47,000 of 54,000 a second,
+but the slowest partition served about a quarter of its demand, so its backlog was dropped. From the eighth second on, the longest refusal of a second was 0.1 to 0.6 s.
+A gateway cannot do better while it queues every slowdown for 3 s: those calls must be served late or refused late.
