@@ -19,12 +19,22 @@ Recomputation can oscillate, so each planner lowers a quantity that cannot fall 
 | Zones | Replace a replica by one in a less used zone | Same-zone pairs |
 | Replicas | Move from a node to one with at least two fewer | Sum of squared counts |
 | Leaders | Shift one leadership along a chain of partitions | Sum of squared counts |
+| Successors | Swap a partition's second rank with a later one | Sum of the squared leader counts after the loss of its leader's zone |
 | Resize | Move a range from a partition above its quota to one below | Slots above quota |
 
 Leaders need chains, because the busiest and the idlest node often share no partition. A node that
 is down keeps its replicas and ranks until the replacement delay (5 minutes) has passed, so a restart
 moves nothing. The control group shrinks from five voters to three if a dead voter has no
 replacement, because that voter would delay the admission of every other one that restarts.
+
+The second rank was at first arbitrary. [On 48 machines](where-the-time-goes.md), one node with three leaderships then set the rate of the whole cluster. For 64 partitions:
+
+| Second ranks | Most leaderships on a node after the loss of each zone | Single losses that give a node a third leadership |
+| --- | --- | --- |
+| By the leader counts when the group was created | 4, 3 and 4 | 9 of 48 |
+| Balanced by single swaps | 3, 3 and 3 | 5 of 48 |
+
+The best possible is 2 for a zone. That needs chains of swaps and other replica sets, and was not built. On three nodes with 16 partitions, the worst case fell from 9 to 8.
 
 [Zones](zones.md) later changed the control group's size and the replacement.
 

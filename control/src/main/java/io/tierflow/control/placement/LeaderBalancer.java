@@ -42,6 +42,7 @@ final class LeaderBalancer {
     for (int step = 0; step < maxStepCount; step++) {
       List<Transfer> chain = findChain(layout, isMovable);
       if (chain.isEmpty()) {
+        SuccessorBalancer.balanceSuccessors(layout, isMovable);
         return;
       }
       for (Transfer transfer : chain) {

@@ -252,8 +252,13 @@ final class ReplicaLayout {
   }
 
   void setPreferredLeader(Group group, ReplicaId leader) {
-    List<ReplicaId> replicas = getPeers(group, leader);
-    replicas.addFirst(leader);
+    setRank(group, leader, 0);
+  }
+
+  /** The other replicas keep their order. */
+  void setRank(Group group, ReplicaId replica, int rank) {
+    List<ReplicaId> replicas = getPeers(group, replica);
+    replicas.add(rank, replica);
     setTarget(group, group.getTarget().getEpoch(), replicas);
   }
 
