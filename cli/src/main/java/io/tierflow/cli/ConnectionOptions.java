@@ -11,8 +11,9 @@ final class ConnectionOptions {
       names = "--address",
       paramLabel = "HOST:PORT",
       split = ",",
-      description = "The gRPC address of any nodes. Default: 127.0.0.1:26500.")
-  List<String> addresses = List.of("127.0.0.1:26500");
+      defaultValue = "${env:TIERFLOW_ADDRESS:-127.0.0.1:26500}",
+      description = "The gRPC address of any nodes. Default: TIERFLOW_ADDRESS, or 127.0.0.1:26500.")
+  List<String> addresses = List.of();
 
   @Mixin CredentialOptions credentials = new CredentialOptions();
 

@@ -36,8 +36,10 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--address",
       paramLabel = "HOST:PORT",
       split = ",",
-      description = "The gateways over which clients spread. Default: 127.0.0.1:26500.")
-  List<String> addresses = List.of("127.0.0.1:26500");
+      defaultValue = "${env:TIERFLOW_ADDRESS:-127.0.0.1:26500}",
+      description =
+          "The gateways over which clients spread. Default: TIERFLOW_ADDRESS, or 127.0.0.1:26500.")
+  List<String> addresses = List.of();
 
   @Option(
       names = "--scale",

@@ -81,13 +81,18 @@ final class ArchiveScenario {
 
   /** Waits for a restorable record that has all that was acknowledged before this call. */
   ArchiveRecord waitForPoint() {
-    long checkpoint = primary.getNewestMetadata().getCheckpoint();
-    primary.waitUntil(
-        "a backup that the archive continues", () -> getChain().getHasBase(), TIMEOUT);
-    long minCheckpoint = Math.max(checkpoint, primary.getNewestMetadata().getCheckpoint()) + 1;
+    long[] minCheckpoint = {0};
     primary.waitUntil(
         "a restorable point",
-        () -> getChain().getHasBase() && getChain().getCheckpoint() >= minCheckpoint,
+        () -> {
+          // A record is restorable only if its cut follows the backup, also that after a gap.
+          if (!getChain().getHasBase()) {
+            minCheckpoint[0] = 0;
+          } else if (minCheckpoint[0] == 0) {
+            minCheckpoint[0] = primary.getNewestMetadata().getCheckpoint() + 1;
+          }
+          return minCheckpoint[0] != 0 && getChain().getCheckpoint() >= minCheckpoint[0];
+        },
         TIMEOUT);
     return callStore(_ -> getFiles().readRecord(getChain().getSequence()));
   }

@@ -65,6 +65,23 @@ class ArchiveTest {
   }
 
   @Test
+  void restoreToATimePassesRecordsFromClocksThatWereAhead() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
+    long instanceKey = scenario.createRegister();
+    scenario.cluster.expectUnverifiedClocks();
+    // The step is too short to make a backup due.
+    restartWithSkew(scenario, 600_000);
+    scenario.runForMillis(15_000);
+    restartWithSkew(scenario, 0);
+    writeValue(archive.backups, instanceKey, 1);
+
+    archive.restoreInto(TARGET, archive.waitForPoint().getCut().getCutMillis());
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  @Test
   void newestPointIsAtMostTwoSecondsOld() {
     Scenario scenario = new Scenario(1, 3, 4).startLoad(4);
     new ArchiveScenario(scenario).startArchive();
@@ -357,6 +374,15 @@ class ArchiveTest {
     archive.backups.submitOperation(
         ControlRequest.newBuilder()
             .setDeleteDefinitionKey(deployment.getResources(0).getProcesses(0).getDefinitionKey()));
+  }
+
+  private static void restartWithSkew(Scenario scenario, long skewMillis) {
+    for (Machine machine : scenario.cluster.getMachines()) {
+      machine.stop(Termination.KILL);
+      machine.getClock().setSkewMillis(skewMillis);
+      machine.getClock().setSynchronized(skewMillis == 0);
+    }
+    scenario.cluster.getMachines().forEach(Machine::start);
   }
 
   private static void restoreDisk(Scenario scenario, Machine machine, MachineDisk copy) {

@@ -152,6 +152,9 @@ class RandomArchiveTest {
       workload.getClient().withholdResultsWhile(() -> true);
       ArchiveRecord point = scenario.waitForPoint();
       runFor(Duration.ofMillis(random.nextInt(3_000)));
+      scenario.backups.archive.failCalls(_ -> true);
+      // The oracle sees an entry when it is applied, which can follow its upload.
+      runFor(Duration.ofSeconds(1));
       switch (ending) {
         case RESTORE -> restorePoint(point);
         case PRIMARY_DESTROYED -> {
@@ -160,7 +163,6 @@ class RandomArchiveTest {
         }
         default -> {
           scenario.waitForStandby(point);
-          scenario.backups.archive.failCalls(_ -> true);
           scenario.promoteStandby(Standby.Promotion.FENCED);
         }
       }
@@ -173,6 +175,7 @@ class RandomArchiveTest {
     private void restorePoint(ArchiveRecord point) {
       SimulatedCluster target =
           scenario.backups.replaceCluster(ClusterSettings.createRandom(random));
+      scenario.backups.archive.failCalls(_ -> false);
       boolean hasTime = random.nextBoolean() && RandomSimulation.areClocksCorrect(faultTypes);
       ControlResponse start = scenario.startRestore(hasTime ? point.getCut().getCutMillis() : 0);
       scenario.backups.waitForPhase(start, Restore.Phase.LOADING, Restore.Phase.LOADED);

@@ -286,8 +286,18 @@ final class ArchiveRun {
               partById.putIfAbsent(
                   part.getPartitionId(), part.toBuilder().clearOwnedLogs().build()));
     }
+    // A restore searches the times in order. The partitions ignore a clock that is ahead by
+    // mistake.
+    long partitionMillis =
+        current.partById.values().stream()
+            .mapToLong(PartitionBackup::getNextTimeMillis)
+            .max()
+            .orElseThrow();
     return record
-        .setCut(current.description.toBuilder().addAllPartitions(partById.values()))
+        .setCut(
+            current.description.toBuilder()
+                .setCutMillis(Math.min(current.description.getCutMillis(), partitionMillis))
+                .addAllPartitions(partById.values()))
         .build();
   }
 

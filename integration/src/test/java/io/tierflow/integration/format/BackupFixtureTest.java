@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Restores the backup that each release wrote of the {@link ElementFixtures}, and finishes them.
+ * Restores the backup and the log archive that each release wrote of the {@link ElementFixtures}, and finishes them.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("process")
@@ -32,7 +32,15 @@ class BackupFixtureTest {
     new FixtureArchive("elements-0.3.0.zip").extractArchive(dataDirectory);
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME)) {
       node.waitUntilServing();
-      node.runCommand("backup", "create", "--to=" + directory.resolve("backups"), "--wait");
+      node.runCommand(
+          "backup", "schedule", "--to=" + directory.resolve("backups"), "--every=1h", "--archive", "--archive-interval=5s", "--wait");
+      node.runCommand("resize", "--partitions=3");
+      for (ElementFixtures fixture : ElementFixtures.values()) {
+        fixture.writeState(ElementFixtureTest.createCase(node, "archive", fixture));
+      }
+      // The retirement waits until the archive has all that precedes it.
+      node.runCommand("resize", "--partitions=3", "--wait");
+      node.runCommand("resize", "--partitions=1", "--wait");
     }
     getArchive(System.getProperty("fixture.backup")).writeArchive(directory);
   }
@@ -48,7 +56,7 @@ class BackupFixtureTest {
       node.runCommand("cluster", "init");
       node.runCommand("restore", "--from=" + directory.resolve("backups"), "--wait");
       node.runCommand("restore", "finish");
-      for (String location : List.of("tables", "log")) {
+      for (String location : List.of("tables", "log", "archive")) {
         for (ElementFixtures fixture : ElementFixtures.values()) {
           fixture.finishInstances(ElementFixtureTest.createCase(node, location, fixture));
         }

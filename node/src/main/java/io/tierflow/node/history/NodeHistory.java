@@ -147,7 +147,10 @@ public final class NodeHistory {
 
   private @Nullable Assignment findAssignment(Metadata metadata) {
     HistorySettings settings = metadata.getHistory().getSettings();
-    if (!SearchCalls.isIndexEnabled(settings) || settings.getIndexNodeId() != nodeId) {
+    // A standby's partitions answer no reader until its promotion.
+    if (!SearchCalls.isIndexEnabled(settings)
+        || settings.getIndexNodeId() != nodeId
+        || Restores.isPausing(metadata.getRestore())) {
       return null;
     }
     return new Assignment(

@@ -85,7 +85,7 @@ final class LogScanner {
     List<Mutation> mutations = StoreRecords.parseBatch(entry.getMutations()).getMutationsList();
     PartitionHeader header = PartitionCounters.findHeader(mutations);
     if (header != null && header.getCheckpoint() > cutCheckpoint) {
-      position.setNextChecksum(computeChecksum(entry));
+      position.setNextChecksum(computeChecksum(entry)).setNextTimeMillis(header.getTimeMillis());
       sealSegment();
       hasEnded = true;
       return;

@@ -97,7 +97,7 @@ final class StepQueue {
 
   /** Sets the sizes of the backup's objects, as far as {@code position} and in all. */
   void describeProgress(RestoreRecord position, RestoreReport.Builder report) {
-    if (basePlan != null) {
+    if (basePlan != null && position.getBaseNumber() == baseNumber) {
       int stepCount = basePlan.steps().size();
       report
           .setDoneBytes(
