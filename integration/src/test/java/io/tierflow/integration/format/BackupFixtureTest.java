@@ -14,7 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Restores the backup and the log archive that each release wrote of the {@link ElementFixtures}, and finishes them.
+ * Restores the backup and the log archive that each release wrote of the {@link ElementFixtures},
+ * and finishes them.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("process")
@@ -33,13 +34,17 @@ class BackupFixtureTest {
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME)) {
       node.waitUntilServing();
       node.runCommand(
-          "backup", "schedule", "--to=" + directory.resolve("backups"), "--every=1h", "--archive", "--archive-interval=5s", "--wait");
-      node.runCommand("resize", "--partitions=3");
+          "backup",
+          "schedule",
+          "--to=" + directory.resolve("backups"),
+          "--every=1h",
+          "--archive",
+          "--archive-interval=5s",
+          "--wait");
       for (ElementFixtures fixture : ElementFixtures.values()) {
         fixture.writeState(ElementFixtureTest.createCase(node, "archive", fixture));
       }
       // The retirement waits until the archive has all that precedes it.
-      node.runCommand("resize", "--partitions=3", "--wait");
       node.runCommand("resize", "--partitions=1", "--wait");
     }
     getArchive(System.getProperty("fixture.backup")).writeArchive(directory);

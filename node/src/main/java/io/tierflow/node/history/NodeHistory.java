@@ -11,6 +11,7 @@ import io.tierflow.history.search.Searches;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.node.core.NodeCore;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SearchAnswer;

@@ -94,8 +94,7 @@ final class LogScanner {
     for (Mutation mutation : mutations) {
       int slot = StorageKeys.getSlotOrNamespace(mutation.getKey());
       if (slot < Slots.COUNT) {
-        // A range can begin in another slot. The reader clips it.
-        if (ownedSlots.get(slot) || (mutation.hasRangeEnd() && !ownedSlots.isEmpty())) {
+        if (ownedSlots.get(slot) || (mutation.hasRangeEnd() && reachesOwnedSlot(slot, mutation))) {
           addMutation(mutation);
         }
       } else if (mutation.getKey().equals(SlotDirectory.STORAGE_KEY)) {
@@ -112,6 +111,15 @@ final class LogScanner {
       position.setHeader(header);
     }
     position.setNextIndex(entry.getIndex() + 1);
+  }
+
+  /** The reader clips such a range. */
+  private boolean reachesOwnedSlot(int firstSlot, Mutation deletion) {
+    int slot = ownedSlots.nextSetBit(firstSlot);
+    return slot >= 0
+        && ByteString.unsignedLexicographicalComparator()
+                .compare(StorageKeys.getPrefix(slot), deletion.getRangeEnd())
+            < 0;
   }
 
   private void addMutation(Mutation mutation) {
