@@ -84,7 +84,7 @@
               <mainClass>io.tierflow.cli.packaging.LambdaCompiler</mainClass>
               <arguments>
                 <argument>${project.build.directory}/lib</argument>
-                <argument>{${project.groupId}.*,org.camunda.feel.*,*.dmn-engine,*.scala-library}.jar</argument>
+                <argument>{${project.groupId}.*,org.camunda.feel.*,*.dmn-engine,*.scala-library,*.sqlite-jdbc}.jar</argument>
               </arguments>
             </configuration>
           </execution>

@@ -8,7 +8,6 @@ import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,10 +26,17 @@ public final class EventConsumer {
    * The delays of a consumer.
    *
    * @param linger how long a batch waits for more responses after its first
+   * @param minAge a response that is newer than this waits for the next batch; at most {@code linger}
    * @param maxBackoff the longest delay between attempts
    * @param idleTimeout a stream that is silent for this long is replaced
    */
-  public record Timing(Duration linger, Duration maxBackoff, Duration idleTimeout) {}
+  public record Timing(
+      Duration linger, Duration minAge, Duration maxBackoff, Duration idleTimeout) {
+    /** Each batch takes all responses. */
+    public Timing(Duration linger, Duration maxBackoff, Duration idleTimeout) {
+      this(linger, Duration.ZERO, maxBackoff, idleTimeout);
+    }
+  }
 
   private final String name;
   private final EventSource source;
@@ -53,9 +59,12 @@ public final class EventConsumer {
     while (true) {
       try (EventSink sink = sinks.openSink();
           EventStream stream = source.openStream(createRequest(sink))) {
+        PendingResponses pending = new PendingResponses();
         while (true) {
-          writeBatch(sink, readBatch(stream));
-          stream.onResponsesWritten();
+          writeBatch(sink, readBatch(stream, pending));
+          if (pending.isEmpty()) {
+            stream.onResponsesWritten();
+          }
           backoff = MIN_BACKOFF;
         }
       } catch (IOException e) {
@@ -77,31 +86,35 @@ public final class EventConsumer {
     return (cursor == null ? request : request.setAfter(cursor)).build();
   }
 
-  private List<ReadResponse> readBatch(EventStream stream)
+  private List<ReadResponse> readBatch(EventStream stream, PendingResponses pending)
       throws IOException, InterruptedException {
-    ReadResponse response = stream.pollResponse(timing.idleTimeout());
-    if (response == null) {
+    if (pending.isEmpty() && !pollResponse(stream, timing.idleTimeout().toNanos(), pending)) {
       throw new IOException(
           "The stream sent nothing for " + timing.idleTimeout().toMillis() + " ms");
     }
-    long deadlineNanos = System.nanoTime() + timing.linger().toNanos();
-    List<ReadResponse> batch = new ArrayList<>();
-    int byteCount = 0;
-    while (response != null) {
-      batch.add(response);
-      byteCount += response.getSerializedSize();
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (byteCount >= MAX_BATCH_BYTES || remainingNanos <= 0 || stream.isWriteAwaited()) {
-        break;
+    long deadlineNanos = pending.getFirstArrivalNanos() + timing.linger().toNanos();
+    try {
+      while (pending.getSizeBytes() < MAX_BATCH_BYTES && !stream.isWriteAwaited()) {
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0 || !pollResponse(stream, remainingNanos, pending)) {
+          return pending.takeUntil(System.nanoTime() - timing.minAge().toNanos());
+        }
       }
-      try {
-        response = stream.pollResponse(Duration.ofNanos(remainingNanos));
-      } catch (IOException e) {
-        // The next poll fails again. Writing first lets even short streams advance the cursor.
-        break;
-      }
+    } catch (IOException e) {
+      // The next poll fails again. Writing first lets even short streams advance the cursor.
+      LOG.debug("Consumer {} writes before it reconnects: {}", name, e.getMessage());
     }
-    return batch;
+    return pending.takeAll();
+  }
+
+  private static boolean pollResponse(
+      EventStream stream, long timeoutNanos, PendingResponses pending)
+      throws IOException, InterruptedException {
+    ReadResponse response = stream.pollResponse(Duration.ofNanos(timeoutNanos));
+    if (response != null) {
+      pending.addResponse(response, System.nanoTime());
+    }
+    return response != null;
   }
 
   private void writeBatch(EventSink sink, List<ReadResponse> batch)

@@ -3,7 +3,7 @@ package io.tierflow.history.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.search.Entity;
@@ -12,6 +12,7 @@ import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.SqliteDatabase;
+import io.tierflow.history.stream.PendingResponses;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
@@ -28,9 +29,11 @@ import java.util.function.Supplier;
  * See journal/history-store.md.
  */
 public final class IndexBenchmark {
-  private static final int BATCH_MILLIS = Integer.getInteger("batchMillis", 1000);
-  private static final int BATCHES_PER_RUN = 20_000 / BATCH_MILLIS;
-  private static final double MESSAGES_PER_RUN = 30.0 * BATCH_MILLIS * BATCHES_PER_RUN;
+  private static final int LINGER_MILLIS = Integer.getInteger("lingerMillis", 1000);
+  private static final int MIN_AGE_MILLIS = Integer.getInteger("minAgeMillis", 600);
+  private static final int RESPONSE_MILLIS = 20;
+  private static final int RUN_MILLIS = 20_000;
+  private static final double MESSAGES_PER_RUN = 30.0 * RUN_MILLIS;
 
   /** Short, so that instances are deleted as fast as they end. */
   private static final RetentionLimits LIMITS =
@@ -85,26 +88,36 @@ public final class IndexBenchmark {
   }
 
   private static void measureLoad(IndexSink sink, ShipmentEvents events) throws IOException {
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long allocatedBytes = 0;
     long cpuNanos = 0;
     long wallNanos = 0;
     long maxWallNanos = 0;
     long startBytes = readCounter("/proc/self/io", 1, 1);
     long startStealTicks = readCounter("/proc/stat", 0, 8);
-    for (int index = 0; index < BATCHES_PER_RUN; index++) {
-      byte[] response = events.runLoad(BATCH_MILLIS).toByteArray();
+    PendingResponses pending = new PendingResponses();
+    // The unit of these times does not matter to it.
+    for (long millis = RESPONSE_MILLIS; millis <= RUN_MILLIS; millis += RESPONSE_MILLIS) {
+      byte[] response = events.runLoad(RESPONSE_MILLIS).toByteArray();
       long startNanos = System.nanoTime();
-      cpuNanos -= system.getProcessCpuTime();
-      sink.writeResponses(List.of(ReadResponse.parseFrom(response)));
-      cpuNanos += system.getProcessCpuTime();
+      cpuNanos -= threads.getCurrentThreadCpuTime();
+      allocatedBytes -= threads.getCurrentThreadAllocatedBytes();
+      pending.addResponse(ReadResponse.parseFrom(response), millis);
+      if (millis == RUN_MILLIS || millis - pending.getFirstArrivalNanos() >= LINGER_MILLIS) {
+        sink.writeResponses(
+            pending.takeUntil(millis == RUN_MILLIS ? millis : millis - MIN_AGE_MILLIS));
+      }
+      allocatedBytes += threads.getCurrentThreadAllocatedBytes();
+      cpuNanos += threads.getCurrentThreadCpuTime();
       long batchNanos = System.nanoTime() - startNanos;
       wallNanos += batchNanos;
       maxWallNanos = Math.max(maxWallNanos, batchNanos);
     }
     System.out.printf(
-        "Per message: %.1f us of CPU, %.1f us in all, %.0f bytes written. Worst batch %d ms. Steal of all cores %d ms%n",
+        "Per message: %.1f us of CPU, %.1f us in all, %.0f bytes allocated, %.0f written. Worst batch %d ms. Steal of all cores %d ms%n",
         cpuNanos / 1e3 / MESSAGES_PER_RUN,
         wallNanos / 1e3 / MESSAGES_PER_RUN,
+        allocatedBytes / MESSAGES_PER_RUN,
         (readCounter("/proc/self/io", 1, 1) - startBytes) / MESSAGES_PER_RUN,
         maxWallNanos / 1_000_000,
         10 * (readCounter("/proc/stat", 0, 8) - startStealTicks));
