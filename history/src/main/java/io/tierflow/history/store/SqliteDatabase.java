@@ -19,20 +19,28 @@ import org.sqlite.SQLiteErrorCode;
 public final class SqliteDatabase implements Database {
   static final int PAGE_BYTES = 4096;
   private static final int WRITER_CACHE_KIB = 64 << 10;
-  private static final int CHECKPOINT_BYTES = 128 << 20;
+  private static final int LOG_BYTES = 128 << 20;
+
+  /**
+   * A checkpoint syncs all that was written since the last one, and the Raft log's fsyncs wait
+   * behind that for about 1 ms per MiB. See journal/history-cost.md.
+   */
+  private static final int MAX_CHECKPOINT_BYTES = 8 << 20;
+
   private static final int LOCK_TIMEOUT_MILLIS = 60_000;
   private static final int INSTRUCTIONS_PER_TIMEOUT_CHECK = 10_000;
 
   private final Path file;
-  private final int checkpointBytes;
+  private final int logBytes;
 
   public SqliteDatabase(Path file) {
-    this(file, CHECKPOINT_BYTES);
+    this(file, LOG_BYTES);
   }
 
-  SqliteDatabase(Path file, int checkpointBytes) {
+  /** Searches can extend the write-ahead log to twice {@code logBytes}. */
+  SqliteDatabase(Path file, int logBytes) {
     this.file = file;
-    this.checkpointBytes = checkpointBytes;
+    this.logBytes = logBytes;
   }
 
   /** The driver unpacks its native library there, since a temporary directory can forbid that. */
@@ -71,8 +79,8 @@ public final class SqliteDatabase implements Database {
     config.setCacheSize(-WRITER_CACHE_KIB);
     // A power loss can undo the last commits, together with their cursor, so they are read again.
     config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
-    config.setWalAutocheckpoint(checkpointBytes / PAGE_BYTES);
-    config.setJournalSizeLimit(checkpointBytes);
+    config.setWalAutocheckpoint(Math.min(logBytes, MAX_CHECKPOINT_BYTES) / PAGE_BYTES);
+    config.setJournalSizeLimit(logBytes);
     config.setBusyTimeout(LOCK_TIMEOUT_MILLIS);
     config.setGetGeneratedKeys(false);
     Connection connection = openConnection(config);
@@ -115,7 +123,7 @@ public final class SqliteDatabase implements Database {
   /** The log restarts only while no search reads it, so overlapping searches would let it grow. */
   @Override
   public void limitLog(Session writer) throws SQLException {
-    if (new File(file + "-wal").length() > 2L * checkpointBytes) {
+    if (new File(file + "-wal").length() > 2L * logBytes) {
       // It waits for the running searches. New ones start meanwhile.
       writer.queryValues(Sql.createSql("PRAGMA wal_checkpoint(TRUNCATE)"));
     }

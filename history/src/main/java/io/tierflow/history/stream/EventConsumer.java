@@ -26,7 +26,8 @@ public final class EventConsumer {
    * The delays of a consumer.
    *
    * @param linger how long a batch waits for more responses after its first
-   * @param minAge a response that is newer than this waits for the next batch; at most {@code linger}
+   * @param minAge a response that is newer than this waits for the next batch; at most {@code
+   *     linger}
    * @param maxBackoff the longest delay between attempts
    * @param idleTimeout a stream that is silent for this long is replaced
    */

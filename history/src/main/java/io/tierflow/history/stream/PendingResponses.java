@@ -11,8 +11,8 @@ import java.util.Set;
 
 /**
  * The responses that a consumer has read but not written. A batch can leave the newest behind, so
- * that the start and the end of a short job reach an index together and change no row. Batches
- * keep the order within each slot, and no cursor or gap overtakes an event.
+ * that the start and the end of a short job reach an index together and change no row. Batches keep
+ * the order within each slot, and no cursor or gap overtakes an event.
  */
 public final class PendingResponses {
   /** {@code sizeBytes} is that of the response as it arrived. */

@@ -66,7 +66,8 @@ class PendingResponsesTest {
       if (response.hasGap()) {
         Gap gap = response.getGap();
         assertThat(written)
-            .containsExactlyInAnyOrderElementsOf(listUntil(added, gap.getCursor().getCheckpoint() - 1));
+            .containsExactlyInAnyOrderElementsOf(
+                listUntil(added, gap.getCursor().getCheckpoint() - 1));
       }
       written.addAll(response.getEventsList());
       assertThat(written).containsAll(listUntil(added, response.getResolved().getTimeMillis()));

@@ -24,7 +24,10 @@ final class IndexWriter implements EventSource, Runnable {
   /** A longer linger saves CPU, and delays each change. See journal/history-cost.md. */
   private static final EventConsumer.Timing TIMING =
       new EventConsumer.Timing(
-          Duration.ofSeconds(1), Duration.ofMillis(600), Duration.ofSeconds(10), Duration.ofMinutes(1));
+          Duration.ofSeconds(1),
+          Duration.ofMillis(600),
+          Duration.ofSeconds(10),
+          Duration.ofMinutes(1));
 
   /**
    * The file has the cursor. The cluster's copy only ends the retention, and each costs an entry.
