@@ -44,7 +44,44 @@ A single node at 4,812 messages/s with 10,000 live instances gave 7.0, 7.3, 7.6 
 
 Two profiles showed 150 us at that rate. Both were of a plain `local start`, and so of the level `elements`.
 
+## Waiting for the ends of short jobs
+
+A job that begins in one batch and ends in the next changes rows twice; within one batch it changes none. With batches of 900 ms, about 19% of the jobs span two.
+
+| Option | Outcome |
+| --- | --- |
+| Commit only when a search arrives | The first search would wait for up to a second |
+| Keep the tokens of a batch's last 300 ms in one row | A second format for the same state, and those tokens show a second later |
+| **Leave the last 600 ms unwritten, except the events of instances that the batch has anyway** | No event waits over 1 s, and about 5% of the jobs span two batches. The positions per slot already allow any prefix of each slot |
+
+`IndexBenchmark` with 1.5 million instances, alternating in one process on a busy machine, the writer's thread:
+
+| Linger; minimum age | us per message | Bytes allocated | Bytes written |
+| --- | --- | --- | --- |
+| 900 ms; none | 9.0, 10.0, 11.2, 8.3 | 1,070 | 1,880 to 2,160 |
+| **1,000; 600** | 8.4, 8.5, 8.6, 7.9 | 900 | 1,740 to 1,980 |
+| 1,100; 400 | 9.2, 9.0, 8.2, 7.8 | 900 | 1,750 to 2,070 |
+
+I had expected 30%, and got 13. With 50,000 instances it gains nothing (5.7 against 5.9), because more commits write the same few pages more often.
+
+The writer allocates about 1 KB per message, also in a running cluster, and not the 13 to 18 KB of [an earlier profile](leader-cost.md#with-history). SQLite's driver creates a capturing lambda for each value that it reads, which was 3% of
+the writer's samples, so the packaging now compiles those too.
+
+## Checkpoints stalled the Raft log
+
+The effect that the probe above could not show is real. A C program wrote and synced a file while a second thread did what the Raft log does, on the same virtual disk, three times:
+
+| The other writer | Longest fsync of the log, ms |
+| --- | --- |
+| 100 MB in sequence and one sync, like SQLite's log before a checkpoint | 87, 116, 93 |
+| 100 MB of random pages and one sync, like the checkpoint | 15, 11, 52 |
+| The same in ten parts | 16, 13, 12 |
+
+The disk was not quiet: with the program idle, the probe also waited about 110 ms, while an `IndexBenchmark` with the old setting ran. At scale 1 the index filled 128 MiB every 3 to 6 s, so
+the disk stalled for 2 to 3% of the time, which is enough to set a p99. A checkpoint now follows every 8 MiB. That costs about 1.5 us per message with a small population, whose pages were written once for many commits.
+
 ## What would come next
 
-By my count, half of the index's page writes are for jobs that begin in one batch and end in the next. Keeping the tokens of a batch's last 300 ms in one row until the next batch
-would save about 2 us, and delay those tokens by a second. Committing only when a search arrives would save more, but the first search would wait for up to a second.
+Creating and ending an instance dirties about 14 pages, which is most of what remains, and the reason for 23 KB of writes per instance in an initial load. A key has its slot in the high bits, so each table and index has 16,384 insertion points.
+Ordering the rows by the key's counter would turn creations into appends, but every search that sorts or pages by key would need an index of its own.
+At `elements`, each row also enters an index by its own key, at a random position. Nothing here changed that level's cost of over 100 us.

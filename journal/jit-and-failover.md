@@ -97,3 +97,24 @@ Three nodes of 4 cores on a quiet machine, scale 0.66, one population, three alt
 | **0** (`7291a274`) | 743, 540, 571; 656, 477, 627; 1,218, 845, 586 | 627 | 23 | 1,509 to 1,646 |
 
 What remains of the stall with limits of 0 was not profiled.
+
+## Getting the cost of the limits back
+
+Three nodes of 4 cores at scale 1 with 100,000 live, two clusters at a time on one machine, windows of 20 s. The host was noisy: the same options took 178 and 202 us, so compare within a row.
+
+| Left cluster, us per message | Right cluster |
+| --- | --- |
+| The node's options, 202 | `-XX:-OmitStackTraceInFastThrow`, 201 |
+| `-XX:-OmitStackTraceInFastThrow`, 174 | The node's options, 178 |
+| The JVM's trap limits, 168 | The node's limits with `MaxTenuringThreshold=0`, which added 2 us of collection: 184 |
+
+**On whole nodes the limits cost 5 to 8%, not the 15% of the leader's benchmark.** Much of a node's time is in the kernel and in cache misses.
+
+With limits of 0, C2 takes every null and range check for one that throws often. `-XX:-OmitStackTraceInFastThrow` turns them back into traps. It gained 0 to 2%, and lets input that
+causes such an exception discard hot code, so it was not adopted.
+
+C2 adds up the trap counts of all methods that it inlines. So with limits of 1, a call of a small method that has already trapped in four ways keeps the cold branches of its caller, and leaves the intrinsics alone.
+A prototype primed such a method and put a call of it into every method of the jars. It ran, but both attempts to time it failed on mistakes in my script. It was dropped:
+it can gain only a part of those 5 to 8%, and rests on C2's internals.
+
+Method profiles in the AOT cache were not tried again. [They slowed the warm-up down](failover-stall.md#the-aot-cache-classes-help-method-profiles-hurt), and JDK 25 stores no compiled code, so C2's 40 CPU seconds would remain.
