@@ -44,6 +44,7 @@
         <include>org.camunda.feel.*.jar</include>
         <include>*.dmn-engine.jar</include>
         <include>*.scala-library.jar</include>
+        <include>*.sqlite-jdbc.jar</include>
       </includes>
       <fileMode>0644</fileMode>
     </fileSet>
@@ -69,6 +70,7 @@
         <exclude>org.camunda.feel:*</exclude>
         <exclude>*:dmn-engine</exclude>
         <exclude>*:scala-library</exclude>
+        <exclude>*:sqlite-jdbc</exclude>
       </excludes>
       <fileMode>0644</fileMode>
     </dependencySet>
