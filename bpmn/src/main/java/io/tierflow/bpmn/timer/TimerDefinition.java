@@ -7,8 +7,18 @@ import io.tierflow.bpmn.json.JsonDocuments;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code timeDuration}, {@code timeDate} or {@code timeCycle} of a timer event. */
-public record TimerDefinition(Kind kind, Expression expression) {
+/**
+ * The {@code timeDuration}, {@code timeDate} or {@code timeCycle} of a timer event.
+ *
+ * @param constantSchedule the parsed schedule of a constant and valid duration or date
+ */
+public record TimerDefinition(
+    Kind kind, Expression expression, @Nullable TimerSchedule constantSchedule) {
+  public TimerDefinition(Kind kind, Expression expression) {
+    String text = kind == Kind.CYCLE ? null : expression.getConstantString();
+    this(kind, expression, text == null ? null : TimerSchedule.tryParse(kind, text.strip()));
+  }
+
   /** The BPMN element that holds the expression. */
   public enum Kind {
     DURATION("an ISO 8601 duration such as PT15M"),
@@ -30,7 +40,9 @@ public record TimerDefinition(Kind kind, Expression expression) {
   public TimerSchedule evaluateSchedule(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
     TimerSchedule schedule =
-        TimerSchedule.tryParse(kind, expression.evaluateString(lookup, nowMillis).strip());
+        constantSchedule != null
+            ? constantSchedule
+            : TimerSchedule.tryParse(kind, expression.evaluateString(lookup, nowMillis).strip());
     if (schedule == null) {
       throw expression.createFailure("must be " + kind.expectedFormat);
     }

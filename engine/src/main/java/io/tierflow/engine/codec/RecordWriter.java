@@ -36,6 +36,9 @@ public final class RecordWriter {
 
   private static final int MAX_RUN_LENGTH = 8;
 
+  private static final ThreadLocal<byte[]> SCRATCH_ARRAYS =
+      ThreadLocal.withInitial(() -> new byte[8 << 10]);
+
   /** The offset of the marker. */
   private final int start;
 
@@ -55,7 +58,11 @@ public final class RecordWriter {
 
   /** Keys are stored relative to {@code baseKey} or, if that is 0, to the first one written. */
   public RecordWriter(int featureLevel, int capacityBytes, long baseKey) {
-    this.array = new byte[MARKER_BYTES + capacityBytes];
+    this(featureLevel, new byte[MARKER_BYTES + capacityBytes], baseKey);
+  }
+
+  private RecordWriter(int featureLevel, byte[] array, long baseKey) {
+    this.array = array;
     this.array[0] = (byte) (0x80 | Math.min(featureLevel, NEWEST_VERSION));
     this.length = MARKER_BYTES;
     this.baseKey = baseKey;
@@ -73,6 +80,14 @@ public final class RecordWriter {
     this.smallValueBias = outer.smallValueBias;
     array[start] = array[0];
     array[start + 1] = 0;
+  }
+
+  /**
+   * Returns a writer whose contents last until the thread's next call of this method. A copy of the
+   * result has no spare capacity, which the cache of records would otherwise retain.
+   */
+  public static RecordWriter createTemporary(int featureLevel) {
+    return new RecordWriter(featureLevel, SCRATCH_ARRAYS.get(), 0);
   }
 
   /** A field that version N adds is written only if this returns N or more. */

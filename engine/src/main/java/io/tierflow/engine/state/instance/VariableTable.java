@@ -36,6 +36,9 @@ final class VariableTable {
   /** The stored form of each name. */
   private int[] codes = NO_CODES;
 
+  /** The hash code of each name, so that a search touches only the name that it finds. */
+  private int[] hashes = NO_CODES;
+
   private int length;
   private int removedCount;
   private @Nullable Map<String, Integer> indexesByName;
@@ -50,10 +53,12 @@ final class VariableTable {
     names = new String[length + 1];
     values = new byte[names.length][];
     codes = new int[names.length];
+    hashes = new int[names.length];
     for (int index = 0; index < length; index++) {
       int code = reader.readInt();
       codes[index] = code;
       names[index] = code == 0 ? reader.readName() : process.getReferencedVariableName(code - 1);
+      hashes[index] = names[index].hashCode();
       values[index] = reader.readByteArray();
     }
   }
@@ -169,7 +174,7 @@ final class VariableTable {
     }
     int hash = name.hashCode();
     for (int index = 0; index < length; index++) {
-      if (names[index].hashCode() == hash && names[index].equals(name)) {
+      if (hashes[index] == hash && names[index].equals(name)) {
         return index;
       }
     }
@@ -193,6 +198,7 @@ final class VariableTable {
     }
     names[length] = name;
     codes[length] = UNKNOWN_CODE;
+    hashes[length] = name.hashCode();
     if (indexesByName != null) {
       indexesByName.put(name, length);
     }
@@ -207,6 +213,7 @@ final class VariableTable {
     names = new String[2 * length + SPARE_COUNT];
     values = new byte[names.length][];
     codes = Arrays.copyOf(codes, names.length);
+    hashes = Arrays.copyOf(hashes, names.length);
     System.arraycopy(oldNames, 0, names, 0, length);
     System.arraycopy(oldValues, 0, values, 0, length);
   }

@@ -17,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Mailbox {
   private static final int MAX_INLINE_CHANNELS = 6;
 
-  /** Room for a typical message, so that the buffer seldom grows. */
-  private static final int SPARE_CHANNEL_BYTES = 256;
-
-  private static final int SPARE_INSTANCE_BYTES = 64;
-
   private static final int HEADER_BYTES = 32;
 
   private static final SpillMap.Layout<Mailbox, Channel> CHANNELS =
@@ -192,13 +187,7 @@ public final class Mailbox {
   }
 
   public void saveMailbox() {
-    RecordWriter writer =
-        new RecordWriter(
-            state.getTransaction().getFeatureLevel(),
-            stored.length
-                + HEADER_BYTES
-                + (channels == null ? 0 : SPARE_CHANNEL_BYTES)
-                + (instanceEncoder == null ? 0 : SPARE_INSTANCE_BYTES));
+    RecordWriter writer = RecordWriter.createTemporary(state.getTransaction().getFeatureLevel());
     writer.writeKey(instanceKey);
     if (instanceEncoder == null) {
       writer.writeSection(instanceSection);
@@ -227,7 +216,7 @@ public final class Mailbox {
     }
     RecordSection updated = writer.toSection();
     if (!updated.hasSameBytes(stored)) {
-      state.getTransaction().put(storageKey, updated.asByteString());
+      state.getTransaction().put(storageKey, updated.copyToByteString());
     }
   }
 
