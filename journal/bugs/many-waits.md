@@ -18,7 +18,7 @@ The two largest bursts needed [further fixes](full-outbox-stalls.md).
 
 **Test.** `ManyWaitsTest`.
 
-## Waits that compete for one key (open)
+## Waits that compete for one key
 
 **Symptom.** The 20,000 waits for one key took 55 to 72 s.
 
@@ -33,6 +33,6 @@ A wait that takes more costs one further round trip.
 **The work is linear.** In the engine's test cluster, a wait takes 8.1, 8.9 and 9.1 transactions with 2,000, 8,000 and 32,000 waits, and 40, 51 and 54 reads. On three cores of a busy machine,
 the script took 24 s for 5,000 waits and 63 s for 20,000, in one run each.
 
-**Not built.** Concurrent deliveries. A wait can take any number of messages, or none if it has ended, so the second wait's message is known only after the first has answered. Sending it earlier would break the order of a key's messages.
+**Fix of the second.** [Parallel deliveries](../parallel-deliveries.md). They had been thought impossible, because a wait can take any number of messages.
 
-**Test.** `ManyWaitsTest.competingWaitsAreSentEachBufferedMessageAboutOnce`. `competingWaitsTakeTheirBufferedMessagesConcurrently` is expected to fail.
+**Test.** `ManyWaitsTest.competingWaitsAreSentEachBufferedMessageAboutOnce` and `competingWaitsTakeTheirBufferedMessagesConcurrently`, and `ParallelDeliveryTest`.

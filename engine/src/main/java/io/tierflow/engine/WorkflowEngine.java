@@ -184,6 +184,10 @@ public final class WorkflowEngine implements Engine {
         SlotCommandTimes.shiftTimes(
             Records.parseRecord(SlotCommand.parser(), payload),
             transaction.getTimeOffset().getMillis());
+    if (command.getDelivery().getIsTrial()) {
+      SlotCommands.runTrial(executor, transaction, command);
+      return;
+    }
     String mailboxKey = SlotCommands.getMailboxKey(command);
     executor.runTransaction(
         transaction,

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -213,9 +212,8 @@ class ManyWaitsTest extends EngineFixture {
         .isBetween((long) messageBytes, 4L * messageBytes);
   }
 
-  /** A channel has one pending delivery per process, so each wait takes a round trip of 20 ms. */
+  /** One at a time, each wait would take a round trip of 20 ms. */
   @Test
-  @ExpectedFailure(message = "the records after 50 round trips")
   void competingWaitsTakeTheirBufferedMessagesConcurrently() {
     new MessageClient(client).publishRange("remote", 0, 1_000, MessageClient.HOUR_MILLIS, 0);
     cluster.minDelayMillis = 10;

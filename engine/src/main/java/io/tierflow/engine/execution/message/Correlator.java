@@ -220,6 +220,14 @@ public final class Correlator {
     updateDelivery(address, Deliveries::repeatDelivery);
   }
 
+  /** See {@link ParallelDeliveries}. */
+  public void onTrialPassed(SubscriptionAddress address, long selectionKey) {
+    Channel channel = getChannel(address);
+    new Deliveries(execution, channel, channel.getGroup(address.getProcessId()))
+        .getParallelDeliveries()
+        .recordPassedTrial(selectionKey);
+  }
+
   private void updateDelivery(
       SubscriptionAddress address, BiConsumer<Deliveries, Subscriber> update) {
     Channel channel = getChannel(address);

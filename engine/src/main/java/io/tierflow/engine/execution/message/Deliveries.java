@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Hands a channel's messages to the subscribers of one group, in publication order. A subscriber in
  * this slot applies a message at once, unless its instance must settle first. Any other gets a
  * batch through the outbox, which reserves those messages, and blocks the cursor, until the batch
- * is answered. A batch is either all buffered or all {@linkplain LiveMessages live}.
+ * is answered. A batch is either all buffered or all {@linkplain LiveMessages live}. Only {@link
+ * ParallelDeliveries} has several pending at once.
  */
 final class Deliveries {
 
@@ -131,6 +132,7 @@ final class Deliveries {
   /** Tells a subscription that it is registered, and that no buffered message is left for it. */
   void drainSubscriber(Subscriber subscriber) {
     if (!isLocal(subscriber.getKey())) {
+      getParallelDeliveries().removeTrial(subscriber);
       sendOpened(subscriber);
       return;
     }
@@ -211,7 +213,12 @@ final class Deliveries {
    */
   void settleDelivery(Subscriber subscriber, long lastAppliedKey, boolean hasEnded) {
     MessageCursor cursor = channel.getCursor(group, subscriber);
-    if (cursor.getPendingSubscriberKey() != subscriber.getKey()) {
+    ParallelDeliveries parallel = getParallelDeliveries();
+    if (hasEnded) {
+      parallel.removeTrial(subscriber);
+    }
+    if (cursor.getPendingSubscriberKey() != subscriber.getKey()
+        && !parallel.isPending(subscriber)) {
       return;
     }
     Delivery delivery =
@@ -239,7 +246,8 @@ final class Deliveries {
       UnconfirmedConsumers.confirmSubscription(channel, subscriber.getKey());
     }
     if (hasEnded || appliedCount == messages.size()) {
-      cursor.setPendingSubscriberKey(0);
+      cursor.setPendingSubscriberKey(
+          parallel.endDelivery(subscriber, cursor.getPendingSubscriberKey()));
       getOutbox().removeEntry(execution.getTransaction(), subscriber.getKey());
     } else if (appliedCount > 0) {
       putDelivery(
@@ -331,6 +339,11 @@ final class Deliveries {
   private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {
     long siblingMessageKey = findSiblingMessageKey(subscriber, first);
     cursor.setPendingSubscriberKey(subscriber.getKey());
+    if (!isLive(subscriber, first)
+        && siblingMessageKey == MessageLog.NO_MESSAGE
+        && getParallelDeliveries().trySendDeliveries(subscriber, first)) {
+      return Outcome.WAITING;
+    }
     Delivery.Builder batch =
         Delivery.newBuilder()
             .setIsLive(isLive(subscriber, first))
@@ -373,7 +386,7 @@ final class Deliveries {
         : execution.getSiblingBacklogs().findOldestKey(channel, group, subscriber);
   }
 
-  private void putDelivery(Subscriber subscriber, Delivery.Builder delivery) {
+  void putDelivery(Subscriber subscriber, Delivery.Builder delivery) {
     putOutboxEntry(
         subscriber,
         SlotCommand.newBuilder().setDelivery(delivery),
@@ -389,7 +402,7 @@ final class Deliveries {
     getOutbox().putEntry(execution.getTransaction(), subscriber.getKey(), entry.build());
   }
 
-  private SubscriptionAddress createAddress(Subscriber subscriber) {
+  SubscriptionAddress createAddress(Subscriber subscriber) {
     return SubscriptionAddress.newBuilder()
         .setKey(subscriber.getKey())
         .setName(channel.getName())
@@ -411,7 +424,7 @@ final class Deliveries {
     PendingSignals.onApplied(channel, subscriber, message.getPosition());
   }
 
-  private DeliveredMessage.Builder createDelivered(Subscriber subscriber, BufferedMessage message) {
+  DeliveredMessage.Builder createDelivered(Subscriber subscriber, BufferedMessage message) {
     return DeliveredMessage.newBuilder()
         .setKey(message.getKey())
         .setPosition(message.getPosition())
@@ -423,7 +436,7 @@ final class Deliveries {
         .setVariables(message.getVariables());
   }
 
-  private static boolean isLive(Subscriber subscriber, BufferedMessage message) {
+  static boolean isLive(Subscriber subscriber, BufferedMessage message) {
     return message.getPosition() >= subscriber.getOpenPosition();
   }
 
@@ -433,8 +446,12 @@ final class Deliveries {
         .findInstance(subscriber.getRootInstanceKey(), subscriber.getMailboxKey());
   }
 
-  private boolean isLocal(long subscriberKey) {
+  boolean isLocal(long subscriberKey) {
     return Keys.getSlot(subscriberKey) == execution.getTransaction().getSlot();
+  }
+
+  ParallelDeliveries getParallelDeliveries() {
+    return new ParallelDeliveries(execution, channel, group, this);
   }
 
   private Outbox getOutbox() {

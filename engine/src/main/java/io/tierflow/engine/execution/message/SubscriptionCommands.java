@@ -114,6 +114,29 @@ public final class SubscriptionCommands {
   }
 
   /**
+   * Applies a trial, whose effects the caller must discard. Returns whether it has passed. See
+   * {@link ParallelDeliveries}.
+   */
+  public boolean runTrial() {
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    Subscription subscription = findSubscription(instance);
+    if (instance == null
+        || subscription == null
+        || subscription.isDrained()
+        || hasAppliedAny(subscription)
+        || instance.getAttributes().getUndrainedSubscriptionCount() > 1
+        || execution.getInterpreter().hasDeferredSteps(instance)) {
+      return false;
+    }
+    applyBuffered(instance, subscription);
+    return hasAppliedAny(subscription) && findSubscription(instance) == null;
+  }
+
+  public void answerPassedTrial() {
+    sendAnswer(SlotCommand.newBuilder().setPassedTrialKey(command.getDelivery().getSelectionKey()));
+  }
+
+  /**
    * Applies and answers buffered messages although the instance is unsettled, because settling
    * waits for that answer. They wait only for earlier inputs, and for the registration of a new
    * sibling.
