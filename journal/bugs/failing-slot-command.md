@@ -1,11 +1,11 @@
-# A slot command that keeps failing raises no incident (open)
+# A slot command that keeps failing raises no incident
 
 **Found by** reading the code.
 
 **Symptom.** If a command between slots fails outside any step, it is repeated for ever. An instance that waits for it takes no input. `status`, the log and
 `engine_work_failing` show it. The known triggers, message pages beyond a transaction's limits, are fixed, so it now takes a defect, which the test plants.
 
-**Not fixed.** These designs were examined:
+**Designs.** All three were rejected at first:
 
 | Design | Problem |
 | --- | --- |
@@ -17,6 +17,10 @@
 resolving it, reading its instance and cancelling it all stayed unanswered. It also listed an element of a step that had not taken effect, which no query may show.
 Answering those calls means acknowledging the step without its wait, which is the third design. The prototype was removed.
 
-Repeating loses nothing, and continues by itself once the cause is gone.
+**Fix.** The third design, after 30 s. Repeating loses nothing and continues by itself, so a short failure still only repeats. Beyond that, an instance that nobody can query or cancel is the greater harm.
+The objection holds for every incident of a wait, such as an invalid correlation key: the element does not wait until a user resolves it, and the incident says so.
+The channel's leader reports the failure from a second transaction, which reads nothing. The element keeps the subscription as a failed event, and opens it again on resolution.
 
-**Test.** `StuckWorkTest.openThatKeepsFailingRaisesAnIncident` is expected to fail. `repeatsAFailedOpenAndLosesNoMessage` shows the recovery.
+**Not covered.** The opens of signals and main keys, closes, and a command whose own instance cannot be read. They are repeated, and `status` shows them.
+
+**Test.** `StuckWorkTest.openThatKeepsFailingRaisesAnIncident`, `instanceWhoseOpenKeepsFailingCanBeCancelled` and `repeatsAFailedOpenAndLosesNoMessage`.

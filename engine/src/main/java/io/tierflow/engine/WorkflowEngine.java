@@ -200,6 +200,15 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
+  public void onSlotCommandFailed(int slot, ByteString payload, RuntimeException failure) {
+    host.submitTask(
+        slot,
+        executor.createTask(execution ->
+            new SlotCommands(execution)
+                .reportFailure(Records.parseRecord(SlotCommand.parser(), payload), failure)));
+  }
+
+  @Override
   public Object identifySlotCommand(ByteString payload) {
     return Records.parseRecord(SlotCommand.parser(), payload).toBuilder()
         .clearSentAtMillis()

@@ -558,6 +558,7 @@ final class MemoryCluster {
             slot, transaction -> getOwner(slot).engine.executeSlotCommand(payload, transaction));
       } catch (IllegalStateException failure) {
         taskFailureListener.accept(failure);
+        getOwner(slot).engine.onSlotCommandFailed(slot, payload, failure);
       }
     }
 

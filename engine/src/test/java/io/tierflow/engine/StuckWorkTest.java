@@ -3,6 +3,7 @@ package io.tierflow.engine;
 import static io.tierflow.engine.Models.END;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createCatch;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
@@ -14,14 +15,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
-import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.Response;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Work that is stuck without an incident keeps showing in what the host reports. */
 class StuckWorkTest extends EngineFixture {
+  private static final String SINGLE_WAIT =
+      connectItems(START, createCatch("receive", createMessage("scan")), END);
+
   private final List<RuntimeException> failures = new ArrayList<>();
 
   @Test
@@ -44,23 +51,47 @@ class StuckWorkTest extends EngineFixture {
   @Test
   void repeatsAFailedOpenAndLosesNoMessage() {
     client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{'value':1}");
-    long key = createInstanceWhoseOpenFails();
+    long key = createInstanceWhoseOpenFails(SINGLE_WAIT, 29_000);
     assertThat(failures).hasSizeGreaterThan(4);
-    assertThat(getLongestOutboxWaitMillis()).isEqualTo(60_000);
+    assertThat(getLongestOutboxWaitMillis()).isEqualTo(29_000);
 
     cluster.writeInterceptor = _ -> {};
 
     assertThat(client.awaitResult(key)).containsEntry("value", "1");
   }
 
-  @Test
-  @ExpectedFailure(message = "incidents of the failing open")
-  void openThatKeepsFailingRaisesAnIncident() {
-    createInstanceWhoseOpenFails();
+  @ParameterizedTest
+  @MethodSource("listWaits")
+  void openThatKeepsFailingRaisesAnIncident(String path) {
+    client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{'value':1}");
+    long key = createInstanceWhoseOpenFails(path, 31_000);
 
-    assertThat(cluster.countRecords())
-        .as("incidents of the failing open")
-        .containsKey(RecordKind.INCIDENT);
+    IncidentView incident = client.getIncident(key);
+    assertThat(incident.getErrorMessage()).contains("'remote'", "planted defect");
+    cluster.writeInterceptor = _ -> {};
+    client.resolveIncident(incident.getIncidentKey());
+
+    assertThat(client.awaitResult(key)).containsEntry("value", "1");
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWaits")
+  void instanceWhoseOpenKeepsFailingCanBeCancelled(String path) {
+    long key = createInstanceWhoseOpenFails(path, 31_000);
+
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+
+    cluster.writeInterceptor = _ -> {};
+    cluster.assertNoRecordRemains();
+  }
+
+  /** The second has two names, which one command registers. */
+  static List<String> listWaits() {
+    return List.of(
+        SINGLE_WAIT,
+        connectItems(START, createNode("receiveTask", "receive messageRef='scan'"), END)
+            + createBoundary("stopped", "receive", true, createMessage("stop")));
   }
 
   @Test
@@ -106,10 +137,8 @@ class StuckWorkTest extends EngineFixture {
     assertThat(client.activateJobs("late")).hasSize(1);
   }
 
-  private long createInstanceWhoseOpenFails() {
-    client.deployResource(
-        createProcess(
-            PROCESS, connectItems(START, createCatch("receive", createMessage("scan")), END)));
+  private long createInstanceWhoseOpenFails(String path, long failureMillis) {
+    client.deployResource(createProcess(PROCESS, path));
     cluster.taskFailureListener = failures::add;
     cluster.writeInterceptor =
         key -> {
@@ -118,7 +147,7 @@ class StuckWorkTest extends EngineFixture {
           }
         };
     long key = client.createHeldInstance(PROCESS, "k", "{'key':'remote'}");
-    cluster.runFor(60_000);
+    cluster.runFor(failureMillis);
     return key;
   }
 

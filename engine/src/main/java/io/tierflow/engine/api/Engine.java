@@ -30,6 +30,9 @@ public interface Engine {
   /** Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot. */
   void executeSlotCommand(ByteString payload, Transaction transaction);
 
+  /** {@link #executeSlotCommand} has thrown {@code failure}, and has left no mutation. */
+  default void onSlotCommandFailed(int slot, ByteString payload, RuntimeException failure) {}
+
   /** Returns a value that is equal for all copies of a slot command that its sender repeats. */
   default Object identifySlotCommand(ByteString payload) {
     return payload;

@@ -109,7 +109,7 @@ final class ElementMigration {
   private boolean canWaitFor(CatchEvent event) {
     for (FailedEvent failed : element.getDetails().getFailedEventsList()) {
       FlowNode kept = element.getDefinition().getNode(failed.getEventIndex());
-      if (Events.isEndedBy(event, kept)) {
+      if (failed.getIsSubscription() ? event.equals(kept) : Events.isEndedBy(event, kept)) {
         return false;
       }
     }

@@ -292,6 +292,11 @@ public final class RequestIntake {
     }
 
     @Override
+    protected void onFailure(RuntimeException failure) {
+      engine.onSlotCommandFailed(slot, payload, failure);
+    }
+
+    @Override
     void onSlotNotOwned() {
       SlotAssignment owner = findOtherOwner(slot);
       if (owner != null) {

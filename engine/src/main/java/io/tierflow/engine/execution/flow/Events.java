@@ -11,6 +11,7 @@ import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.EventSubProcess;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.ReceiveTask;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.codec.Records;
@@ -155,6 +156,15 @@ public final class Events {
     execution.getStepGuard().endStep();
   }
 
+  /** Ends the wait of {@code owner} for one event, until a user resolves the incident. */
+  public void failSubscription(Element owner, int eventIndex, String message) {
+    FailedEvent failed =
+        FailedEvent.newBuilder().setEventIndex(eventIndex).setIsSubscription(true).build();
+    if (owner.isLive()) {
+      suspendEvent(owner, failed, new StepFailure(ErrorType.UNKNOWN, message));
+    }
+  }
+
   /** Carries out the events that {@code owner} has kept for the resolution of its incident. */
   void retryFailedEvents(Element owner) {
     List<FailedEvent> failedEvents = List.copyOf(owner.getDetails().getFailedEventsList());
@@ -251,10 +261,18 @@ public final class Events {
     FlowNode event = owner.getDefinition().getNode(failed.getEventIndex());
     try {
       execution.getStepGuard().beginStep(execution.getState(), owner);
-      if (!isInterrupting(event) && owner.getState() == ElementState.ACTIVE) {
-        subscribeEvent(owner, event, ((CatchEvent) event).getDefinition());
+      if ((failed.getIsSubscription() || !isInterrupting(event))
+          && owner.getState() == ElementState.ACTIVE) {
+        subscribeEvent(
+            owner,
+            event,
+            event instanceof ReceiveTask task
+                ? task.getMessage()
+                : ((CatchEvent) event).getDefinition());
       }
-      triggerEvent(owner, event, Records.splitVariables(failed.getVariables()));
+      if (!failed.getIsSubscription()) {
+        triggerEvent(owner, event, Records.splitVariables(failed.getVariables()));
+      }
     } catch (StepFailure failure) {
       suspendEvent(owner, failed, failure);
     }
@@ -289,7 +307,8 @@ public final class Events {
    */
   private void keepEvent(Element owner, FailedEvent kept) {
     FlowNode event = owner.getDefinition().getNode(kept.getEventIndex());
-    unsubscribeEvents(owner, other -> isEndedBy(other, event));
+    unsubscribeEvents(
+        owner, other -> kept.getIsSubscription() ? other.equals(event) : isEndedBy(other, event));
     owner.editDetails().addFailedEvents(kept);
   }
 

@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution.message;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SlotCommands;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes a command that a channel has sent to one of this slot's subscriptions. */
 public final class SubscriptionCommands {
+  /** An open that fails is repeated for this long, during which its wait misses no message. */
+  private static final long MAX_FAILING_OPEN_MILLIS = 30_000;
+
   private final MessageContext execution;
   private final SlotCommand command;
   private final SubscriptionAddress address;
@@ -86,6 +91,38 @@ public final class SubscriptionCommands {
       SlotCommand.Builder open = entry.getCommand().toBuilder();
       open.setSentAtMillis(execution.getTimeMillis()).getOpenBuilder().setIsRefreshed(true);
       sendAnswer(open);
+    }
+  }
+
+  /**
+   * Replaces the waits of an open that keeps failing by incidents. The instance can then settle, so
+   * that users can see it, and cancel it or resolve the incidents.
+   */
+  public void failOpen() {
+    OutboxRecord entry = findOpenEntry();
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    if (entry == null
+        || instance == null
+        || execution.getTimeMillis() - entry.getCommand().getOpen().getWaitStartMillis()
+            < MAX_FAILING_OPEN_MILLIS
+        || execution.getInterpreter().hasDeferredSteps(instance)) {
+      return;
+    }
+    if (entry.getCommand().getOpen().getIsSet()) {
+      confirmSet();
+    }
+    for (SubscriptionAddress failed : SiblingOrder.listWaitStarts(entry.getCommand()).keySet()) {
+      Subscription subscription = instance.findSubscription(failed.getKey());
+      if (subscription != null && !subscription.isDrained() && subscription.isForMessages()) {
+        execution
+            .getEvents()
+            .failSubscription(
+                requireNonNull(instance.findElement(subscription.getElementKey())),
+                subscription.getEventIndex(),
+                "The wait for the message '%s' with the correlation key '%s' cannot be registered: %s"
+                    .formatted(
+                        failed.getName(), failed.getCorrelationKey(), command.getOpenFailure()));
+      }
     }
   }
 
