@@ -98,6 +98,12 @@ public final class SmallMap<K, V> {
     items[2 * size + 1] = null;
   }
 
+  public void removeAll() {
+    items = EMPTY;
+    size = 0;
+    valuesByKey = null;
+  }
+
   @SuppressWarnings("ReferenceEquality")
   private int findIndex(K key) {
     int index = size - 1;

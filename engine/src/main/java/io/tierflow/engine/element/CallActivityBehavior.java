@@ -9,6 +9,7 @@ import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.schema.PassedDigest;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.VariableSelection;
 import io.tierflow.protocol.Bindings;
@@ -16,7 +17,6 @@ import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.BindingSelector;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.List;
-import java.util.Map;
 
 /** A call activity. The called instance is its only child, in the same element tree. */
 record CallActivityBehavior(CallActivity activity) implements Behavior {
@@ -46,9 +46,13 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
                 : element.getVariables().selectLocal())
             .loadAll(VariableSelection.MAX_PASSED_BYTES);
     List<String> resultNames = listLocalResultNames();
+    if (element.getDetails().getPassedDigestsCount() > 0) {
+      // An earlier attempt of this step has failed.
+      element.editDetails().clearPassedDigests();
+    }
     for (JsonVariable variable : variables) {
       if (resultNames.contains(variable.name())) {
-        element.editDetails().putPassedDigests(variable.name(), computeDigest(variable));
+        element.editDetails().addPassedDigests(createDigest(variable));
       }
     }
     Element process = element.addCalledProcess(called);
@@ -70,7 +74,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
     List<String> names = listLocalResultNames();
     if (!names.isEmpty()) {
       // An unchanged copy is no result, and must not hide a newer value of the caller.
-      Map<String, ByteString> passedDigests = element.getDetails().getPassedDigestsMap();
+      List<PassedDigest> passedDigests = element.getDetails().getPassedDigestsList();
       element
           .getVariables()
           .setLocal(
@@ -79,8 +83,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
                   .selectVisible(names)
                   .loadAll(VariableSelection.MAX_PASSED_BYTES)
                   .stream()
-                  .filter(variable ->
-                      !computeDigest(variable).equals(passedDigests.get(variable.name())))
+                  .filter(variable -> !passedDigests.contains(createDigest(variable)))
                   .toList());
     }
   }
@@ -103,6 +106,13 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
     return !returnsAllVariables() && activity.getFlowScope() instanceof MultiInstanceBody body
         ? body.getLoop().listResultNames()
         : List.of();
+  }
+
+  private static PassedDigest createDigest(JsonVariable variable) {
+    return PassedDigest.newBuilder()
+        .setName(variable.name())
+        .setDigest(computeDigest(variable))
+        .build();
   }
 
   private static ByteString computeDigest(JsonVariable variable) {

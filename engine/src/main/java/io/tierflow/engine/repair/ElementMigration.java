@@ -24,6 +24,7 @@ import io.tierflow.engine.execution.flow.Events;
 import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.schema.DeadlockedJoin;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.FailedEvent;
 import io.tierflow.engine.schema.IncidentRecord;
@@ -40,7 +41,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Translates every stored reference of one element to its model. Keys stay as they are, so leases,
@@ -209,14 +209,16 @@ final class ElementMigration {
 
   private void migrateJoins() throws Rejection {
     if (element.getDetails().getDeadlockedJoinsCount() > 0) {
-      Map<Integer, Long> ownerKeysByIndex =
-          new TreeMap<>(element.getDetails().getDeadlockedJoinsMap());
+      List<DeadlockedJoin> joins = List.copyOf(element.getDetails().getDeadlockedJoinsList());
       element.editDetails().clearDeadlockedJoins();
-      ownerKeysByIndex.forEach((index, ownerKey) -> {
-        if (mapping.findTarget(source.getNode(index)) instanceof InclusiveGateway gateway) {
-          element.editDetails().putDeadlockedJoins(gateway.getIndex(), ownerKey);
+      for (DeadlockedJoin join : joins) {
+        if (mapping.findTarget(source.getNode(join.getGatewayIndex()))
+            instanceof InclusiveGateway gateway) {
+          element
+              .editDetails()
+              .addDeadlockedJoins(join.toBuilder().setGatewayIndex(gateway.getIndex()));
         }
-      });
+      }
     }
     if (element.getDetails().getJoinTokensCount() == 0) {
       return;

@@ -11,8 +11,8 @@ import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.protocol.schema.SlotCommand;
 import io.tierflow.protocol.schema.SlotCommandBatch;
+import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +36,7 @@ public final class EffectBatch {
 
   private final List<JobEventSource> jobEventSources = new ArrayList<>();
   private final List<GatewayEffects> gatewayEffects = new ArrayList<>();
-  private final Map<GatewayId, GatewayEffects> lastEffectsByGateway = new HashMap<>();
+  private final SmallMap<GatewayId, GatewayEffects> lastEffectsByGateway = new SmallMap<>();
   private final List<SlotCommand> slotCommands = new ArrayList<>();
   private final List<Runnable> actions = new ArrayList<>();
   private final List<AttemptSample> samples = new ArrayList<>(0);
@@ -68,7 +68,7 @@ public final class EffectBatch {
   /** A timing joins an existing envelope, so sampling adds no message and no commit. */
   void attachTimings(long proposalNanos, long commitNanos) {
     for (AttemptSample sample : samples) {
-      GatewayEffects effects = lastEffectsByGateway.get(sample.gateway());
+      GatewayEffects effects = lastEffectsByGateway.findValue(sample.gateway());
       if (effects != null) {
         effects.batch.addTimings(sample.toTiming(proposalNanos, commitNanos));
       }
@@ -121,11 +121,12 @@ public final class EffectBatch {
   }
 
   private ResponseBatch.Builder reserveBytes(GatewayId gateway, int sizeBytes) {
-    GatewayEffects effects = lastEffectsByGateway.get(gateway);
+    GatewayEffects effects = lastEffectsByGateway.findValue(gateway);
     if (effects == null || effects.sizeBytes > Limits.BATCH_BYTES) {
       effects = new GatewayEffects(gateway);
       gatewayEffects.add(effects);
-      lastEffectsByGateway.put(gateway, effects);
+      lastEffectsByGateway.removeKey(gateway);
+      lastEffectsByGateway.addEntry(gateway, effects);
     }
     effects.sizeBytes += sizeBytes;
     return effects.batch;

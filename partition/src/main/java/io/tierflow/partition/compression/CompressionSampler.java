@@ -1,9 +1,9 @@
 package io.tierflow.partition.compression;
 
 /**
- * Decides for which kinds of records LZ4 is worth its time. That takes about as long as storing an
- * eighth of the value on three replicas, so a kind whose recent values have shrunk by less is only
- * sampled. See journal/leader-cost.md.
+ * Decides for which kinds of records LZ4 is worth its time. A kind whose recent values have shrunk
+ * by less than an eighth is only sampled. By CPU time alone the bound would be a quarter, but saved
+ * bytes also save disk and page cache. See journal/leader-cost.md.
  */
 final class CompressionSampler {
   private static final int MIN_SAVING_DIVISOR = 8;

@@ -6,6 +6,7 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
+import io.tierflow.engine.schema.DeadlockedJoin;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import java.util.List;
@@ -30,7 +31,8 @@ final class JoinIncidents {
   /** Gives an incident to the keys of {@code awaitedJoinsByGateway}, and to no other gateway. */
   static void updateIncidents(
       FlowContext execution, Element scope, Map<FlowNode, List<FlowNode>> awaitedJoinsByGateway) {
-    for (int index : List.copyOf(scope.getDetails().getDeadlockedJoinsMap().keySet())) {
+    for (DeadlockedJoin join : List.copyOf(scope.getDetails().getDeadlockedJoinsList())) {
+      int index = join.getGatewayIndex();
       if (!awaitedJoinsByGateway.containsKey(scope.getDefinition().getNode(index))) {
         removeIncident(execution, scope, index);
       }
@@ -43,9 +45,10 @@ final class JoinIncidents {
   }
 
   static void removeIncident(FlowContext execution, Element scope, int gatewayIndex) {
-    if (scope.getDetails().containsDeadlockedJoins(gatewayIndex)) {
+    int position = findPosition(scope, gatewayIndex);
+    if (position >= 0) {
       Element owner = findOwner(scope, gatewayIndex);
-      scope.editDetails().removeDeadlockedJoins(gatewayIndex);
+      scope.editDetails().removeDeadlockedJoins(position);
       if (owner != null) {
         execution.getInterpreter().terminateElement(owner);
       }
@@ -57,7 +60,12 @@ final class JoinIncidents {
     Element owner = scope.addChild(gateway);
     execution.getEventRecorder().recordActivation(owner);
     owner.setState(ElementState.ACTIVE);
-    scope.editDetails().putDeadlockedJoins(gateway.getIndex(), owner.getKey());
+    int position = findPosition(scope, gateway.getIndex());
+    (position < 0
+            ? scope.editDetails().addDeadlockedJoinsBuilder()
+            : scope.editDetails().getDeadlockedJoinsBuilder(position))
+        .setGatewayIndex(gateway.getIndex())
+        .setOwnerKey(owner.getKey());
     String message =
         ("Expected %s to fire, but it awaits the tokens at %s, and these joins wait for each other."
                 + " Resolve the incident of the join that must fire first")
@@ -68,8 +76,19 @@ final class JoinIncidents {
 
   /** The scope's entry outlasts a termination of its children. */
   private static @Nullable Element findOwner(Element scope, int gatewayIndex) {
-    long key = scope.getDetails().getDeadlockedJoinsOrDefault(gatewayIndex, 0);
+    int position = findPosition(scope, gatewayIndex);
+    long key = position < 0 ? 0 : scope.getDetails().getDeadlockedJoins(position).getOwnerKey();
     Element owner = key == 0 ? null : scope.getInstance().findElement(key);
     return owner != null && owner.isLive() ? owner : null;
+  }
+
+  /** Returns -1 if the scope has no entry for the gateway. */
+  private static int findPosition(Element scope, int gatewayIndex) {
+    int position = scope.getDetails().getDeadlockedJoinsCount() - 1;
+    while (position >= 0
+        && scope.getDetails().getDeadlockedJoins(position).getGatewayIndex() != gatewayIndex) {
+      position--;
+    }
+    return position;
   }
 }

@@ -27,7 +27,7 @@ final class Repetitions {
   private final SmallMap<Element, SmallMap<Integer, Repetition.Builder>> countsByScope =
       new SmallMap<>();
 
-  private final long runKey;
+  private long runKey;
   private long stepWork;
   private long writeHash;
 
@@ -35,6 +35,14 @@ final class Repetitions {
     runKey = record.getRunKey();
     stepWork = record.getStepWork();
     writeHash = record.getWriteHash();
+  }
+
+  /** Begins a new run. */
+  void resetCounts() {
+    countsByScope.removeAll();
+    runKey = 0;
+    stepWork = 0;
+    writeHash = 0;
   }
 
   void addStep(long work, long stepWriteHash) {

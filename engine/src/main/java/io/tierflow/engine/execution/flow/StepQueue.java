@@ -43,7 +43,7 @@ public final class StepQueue {
   private final Deque<Element> appended = new ArrayDeque<>(4);
 
   private @Nullable StepQueuePage firstPage;
-  private Repetitions repetitions;
+  private final Repetitions repetitions;
 
   /** The interpreter's queue of runnable step queues has this one. */
   boolean isRunnable;
@@ -103,7 +103,7 @@ public final class StepQueue {
 
   /** Notes that the queue is empty, so that the steps of the next input count from zero. */
   void endRun() {
-    repetitions = new Repetitions(StepQueueRecord.getDefaultInstance());
+    repetitions.resetCounts();
     if (instance.getAttributes().hasStepQueue()) {
       instance.editAttributes().getStepQueueBuilder().clearRunKey().clearSpentWork();
     }

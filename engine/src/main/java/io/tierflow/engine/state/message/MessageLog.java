@@ -248,12 +248,15 @@ public final class MessageLog {
     }
   }
 
-  /** The result includes the latest message with the message id or request id of the probe. */
+  /**
+   * The result includes the latest message with the message id or request id of the probe. It is
+   * valid until the log changes.
+   */
   public List<BufferedMessage> findDuplicateCandidates(BufferedMessage probe) {
-    List<BufferedMessage> candidates = new ArrayList<>(tail);
     if (!hasPages()) {
-      return candidates;
+      return tail;
     }
+    List<BufferedMessage> candidates = new ArrayList<>(tail);
     List<ByteString> tokens = probe.getTokens();
     for (ByteString token : tokens) {
       int fingerprint = BufferedMessage.computeFingerprint(token);

@@ -3,6 +3,7 @@ package io.tierflow.engine.state.instance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.schema.DeadlockedJoin;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.TimerRecord;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class DetailsSummaryTest {
         ElementDetails.newBuilder()
             .setIncidentKey(-1)
             .setStartTimeMillis(-1)
-            .putDeadlockedJoins(1, 2);
+            .addDeadlockedJoins(DeadlockedJoin.newBuilder().setGatewayIndex(1).setOwnerKey(2));
     details.getJobBuilder().setType("type");
 
     DetailsSummary summary = scanDetails(details);
