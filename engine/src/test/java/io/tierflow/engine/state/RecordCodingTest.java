@@ -1,5 +1,7 @@
 package io.tierflow.engine.state;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,6 +64,20 @@ class RecordCodingTest {
       after.forEach(value -> assertThat(reader.readLong()).isEqualTo(value));
       assertThat(reader.hasRemaining() || nestedReader.hasRemaining()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void readsTextOfEachLengthAroundTheLimitOfOneByte(int version) {
+    List<String> texts =
+        IntStream.range(0, 140)
+            .boxed()
+            .flatMap(length -> Stream.of("x".repeat(length), "", "x".repeat(length) + "é"))
+            .toList();
+    RecordWriter writer = new RecordWriter(version, 0);
+    writer.writeStrings(texts);
+
+    assertThat(new RecordReader(writer.toSection()).readStrings()).isEqualTo(texts);
   }
 
   @Test

@@ -58,6 +58,16 @@ class ValueCompressionTest {
     }
   }
 
+  @Test
+  void onlySamplesAKindThatShrinksLittleUntilItShrinksAgain() {
+    Supplier<ByteString> dense = () -> createRandomBytes(560).concat(ByteString.copyFrom(new byte[40]));
+    Supplier<ByteString> sparse = () -> ByteString.copyFrom(new byte[600]);
+
+    assertThat(countCompressed(1, 1_600, dense)).isBetween(100, 101);
+    assertThat(countCompressed(2, 100, sparse)).as("values of another kind").isEqualTo(100);
+    assertThat(countCompressed(1, 1_000, sparse)).isGreaterThan(950);
+  }
+
   /** Pieces of the dictionary and of the value itself give matches of every position and length. */
   @Test
   void lz4RestoresValuesOfEveryShape() {
@@ -112,6 +122,16 @@ class ValueCompressionTest {
 
     assertThat(reader.get(createKey(keyCount - 1))).isNull();
     assertThat(missingDictionaryIds).containsExactly(1);
+  }
+
+  private int countCompressed(int kind, int valueCount, Supplier<ByteString> values) {
+    ByteString key = ByteString.copyFrom(new byte[] {0, 0, (byte) kind});
+    int compressedCount = 0;
+    for (int index = 0; index < valueCount; index++) {
+      MutationBatch stored = compressor.compressBatch(createPut(key, values.get()));
+      compressedCount += ValueFormat.hasMarker(stored.getMutations(0).getValue()) ? 1 : 0;
+    }
+    return compressedCount;
   }
 
   private void assertAllValuesAreReadable() {
