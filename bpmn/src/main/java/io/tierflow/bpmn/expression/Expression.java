@@ -29,15 +29,25 @@ public final class Expression {
 
   private static final int MAX_QUOTED_LENGTH = 120;
 
+  /** What an evaluation may try before feel-engine gets the whole expression. */
+  private enum Mode {
+    INTERPRETED,
+    DIRECT,
+    /** Also a {@link MixedContext}. */
+    MIXED
+  }
+
   private final String text;
   private final FeelSyntax syntax;
   private final @Nullable DirectNode directNode;
+  private final @Nullable MixedContext mixedContext;
   private final @Nullable String constantString;
 
   private Expression(String text, FeelSyntax syntax) {
     this.text = text;
     this.syntax = syntax;
     this.directNode = DirectCompiler.compileExpression(syntax);
+    this.mixedContext = directNode == null ? MixedContext.compileContext(syntax) : null;
     this.constantString = syntax.root() instanceof ConstString constant ? constant.value() : null;
   }
 
@@ -96,17 +106,22 @@ public final class Expression {
 
   /** Returns the result as raw JSON; an undefined variable gives JSON null. */
   public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    return requireJson(evaluateOutcome(lookup, null, directNode, nowMillis));
+    return requireJson(evaluateOutcome(lookup, null, Mode.MIXED, nowMillis));
   }
 
   /** {@code value} is null unless feel-engine computed the result. */
   record Result(byte[] json, @Nullable Val value) {}
 
-  /** {@code typed} is null unless it may affect this expression. */
-  Result evaluateResult(VariableLookup lookup, @Nullable TypedAssignments typed, long nowMillis)
+  /**
+   * @param typed null unless it may affect this expression
+   * @param needsTypes whether a later expression reads the result, whose dates must not be strings
+   */
+  Result evaluateResult(
+      VariableLookup lookup, @Nullable TypedAssignments typed, boolean needsTypes, long nowMillis)
       throws EvaluationException {
+    Mode untypedMode = needsTypes ? Mode.DIRECT : Mode.MIXED;
     FeelEvaluation.Outcome outcome =
-        evaluateOutcome(lookup, typed, typed == null ? directNode : null, nowMillis);
+        evaluateOutcome(lookup, typed, typed == null ? untypedMode : Mode.INTERPRETED, nowMillis);
     return new Result(requireJson(outcome), outcome.value());
   }
 
@@ -197,13 +212,10 @@ public final class Expression {
    * detached.
    */
   private FeelEvaluation.Outcome evaluateOutcome(
-      VariableLookup lookup,
-      @Nullable TypedAssignments typed,
-      @Nullable DirectNode direct,
-      long nowMillis) {
+      VariableLookup lookup, @Nullable TypedAssignments typed, Mode mode, long nowMillis) {
     CostMeter meter = new CostMeter(lookup);
     meter.beginTrial(typed == null ? MAX_TRIAL_COST : Long.MAX_VALUE);
-    FeelEvaluation.Outcome outcome = computeOutcome(meter, typed, direct, nowMillis);
+    FeelEvaluation.Outcome outcome = computeOutcome(meter, typed, mode, nowMillis);
     if (meter.endTrial()) {
       return outcome;
     }
@@ -213,7 +225,7 @@ public final class Expression {
                   new DetachedEvaluation(
                       this,
                       FeelEvaluation.fetchVariables(syntax.variableNames(), lookup),
-                      detachedMeter -> computeOutcome(detachedMeter, null, direct, nowMillis)))
+                      detachedMeter -> computeOutcome(detachedMeter, null, mode, nowMillis)))
               .outcome;
     } catch (LimitExceededException e) {
       return FeelEvaluation.Outcome.createFailure(e.getMessage());
@@ -221,23 +233,29 @@ public final class Expression {
   }
 
   private FeelEvaluation.Outcome computeOutcome(
-      CostMeter meter,
-      @Nullable TypedAssignments typed,
-      @Nullable DirectNode direct,
-      long nowMillis) {
+      CostMeter meter, @Nullable TypedAssignments typed, Mode mode, long nowMillis) {
     try {
       meter.chargeCost(syntax.nodeCount());
       long startCost = meter.getSpentCost();
-      byte[] json = direct == null ? null : direct.evaluateJson(meter);
+      byte[] json = tryEvaluateDirectly(meter, mode, nowMillis);
       if (json == null) {
         meter.restoreSpentCost(startCost);
         return FeelEvaluation.evaluateExpression(syntax, meter, typed, nowMillis);
       }
       meter.chargeCost(CostMeter.getCopyCost(json.length));
-      return new FeelEvaluation.Outcome(json, null, null);
+      return new FeelEvaluation.Outcome(json, null, null, false);
     } catch (LimitExceededException e) {
       return FeelEvaluation.Outcome.createFailure(e.getMessage());
     }
+  }
+
+  private byte @Nullable [] tryEvaluateDirectly(CostMeter meter, Mode mode, long nowMillis) {
+    if (directNode != null && mode != Mode.INTERPRETED) {
+      return directNode.evaluateJson(meter);
+    }
+    return mixedContext != null && mode == Mode.MIXED
+        ? mixedContext.evaluateJson(meter, nowMillis)
+        : null;
   }
 
   private String evaluateScalarText(String expected, VariableLookup lookup, long nowMillis)
@@ -273,7 +291,7 @@ public final class Expression {
   /** Evaluates again with feel-engine, which reports the cause of a null result. */
   private EvaluationException createTypeFailure(
       String expected, byte[] result, VariableLookup lookup, long nowMillis) {
-    String cause = evaluateOutcome(lookup, null, null, nowMillis).problem();
+    String cause = evaluateOutcome(lookup, null, Mode.INTERPRETED, nowMillis).problem();
     return createFailure(
         "must be "
             + expected

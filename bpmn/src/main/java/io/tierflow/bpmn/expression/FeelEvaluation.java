@@ -29,10 +29,12 @@ final class FeelEvaluation extends EvaluationFailureCollector {
    * @param json the result, or null if the evaluation failed
    * @param value the result before its conversion to JSON
    * @param problem why it failed, or else the first problem that FEEL turned into a null value
+   * @param isInexact see {@link ResultPrecision}
    */
-  record Outcome(byte @Nullable [] json, @Nullable Val value, @Nullable String problem) {
+  record Outcome(
+      byte @Nullable [] json, @Nullable Val value, @Nullable String problem, boolean isInexact) {
     static Outcome createFailure(@Nullable String problem) {
-      return new Outcome(null, null, problem);
+      return new Outcome(null, null, problem, false);
     }
   }
 
@@ -91,7 +93,11 @@ final class FeelEvaluation extends EvaluationFailureCollector {
         new MeteredInterpreter(meter, converter.getPrecision()).eval(syntax.root(), context);
     String failure = findFailure(result);
     return failure == null
-        ? new Outcome(converter.writeValue(result), result, firstWarning)
+        ? new Outcome(
+            converter.writeValue(result),
+            result,
+            firstWarning,
+            converter.getPrecision().hasInexactOperation())
         : Outcome.createFailure(failure);
   }
 

@@ -77,14 +77,7 @@ public record FeelSyntax(
               0,
               new RuleMeter(source.length()));
       if (parsed instanceof Parsed.Success<Exp> success) {
-        TreeScan scan = new TreeScan();
-        scan.visitNode(success.value(), 0);
-        return new FeelSyntax(
-            success.value(),
-            List.copyOf(scan.variableNames),
-            scan.nodeCount,
-            scan.readsClock,
-            scan.readsClusterVariables);
+        return scanTree(success.value());
       }
       throw new InvalidExpressionException(
           "syntax error at or after character " + (getFailureIndex(parsed) + 1));
@@ -94,6 +87,18 @@ public record FeelSyntax(
       // Chains of filters and paths recurse outside any rule. They also exceed MAX_TREE_DEPTH.
       throw new InvalidExpressionException(TOO_DEEP);
     }
+  }
+
+  /** Throws LimitExceededException, unless {@code root} is a part of a parsed tree. */
+  static FeelSyntax scanTree(Exp root) {
+    TreeScan scan = new TreeScan();
+    scan.visitNode(root, 0);
+    return new FeelSyntax(
+        root,
+        List.copyOf(scan.variableNames),
+        scan.nodeCount,
+        scan.readsClock,
+        scan.readsClusterVariables);
   }
 
   private static int getFailureIndex(Parsed<?> parsed) {

@@ -40,6 +40,10 @@ final class ResultPrecision {
     return number.precision() >= MathContext.DECIMAL128.getPrecision();
   }
 
+  boolean hasInexactOperation() {
+    return isInexact;
+  }
+
   void addOperand(BigDecimal number) {
     hasLongOperand |=
         number.precision() > MAX_SHORT_PRECISION && roundToDouble(number).compareTo(number) != 0;

@@ -102,7 +102,10 @@ public final class VariableMappings {
       String name = mapping.targetPath().getFirst();
       boolean readsTyped = typed != null && typed.mayAffect(mapping.source().getVariableNames());
       Expression.Result result =
-          mapping.source().evaluateResult(sources, readsTyped ? typed : null, nowMillis);
+          mapping
+              .source()
+              .evaluateResult(
+                  sources, readsTyped ? typed : null, chainedIndexes.get(index), nowMillis);
       if (chainedIndexes.get(index) || result.value() instanceof ValFunction) {
         if (typed == null) {
           sources = lookup.withOverlay(assigned);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -165,6 +166,69 @@ class DirectEvaluationTest {
     }
     System.out.println("Compared " + comparedCount + " results");
     assertThat(comparedCount).isGreaterThan(30_000);
+  }
+
+  @Test
+  void contextWithInterpretedEntriesAgreesWithFeelEngine() throws Exception {
+    List<String> interpretedForms =
+        List.of(
+            "now()",
+            "date and time(\"2030-01-31T12:00:00Z\") + duration(\"P2D\") * #",
+            "for i in 1..2 return #",
+            "sqrt(#)",
+            "(#) ** 2 / 3",
+            "date(#)",
+            "function(x) #",
+            "sum(1, #)",
+            "assert(#, # = 1)",
+            "count(for i in 1..900 return #)");
+    Random random = new Random(1);
+    int comparedCount = 0;
+    for (int expressionIndex = 0; expressionIndex < EXPRESSION_COUNT / 4; expressionIndex++) {
+      List<String> entries = new ArrayList<>();
+      for (int count = 0; count < 3; count++) {
+        String form = count == 0 ? pickItem(random, interpretedForms) : "#";
+        entries.add(
+            random.nextInt(count + 1),
+            pickItem(random, List.of("x", "y", "z", "sum", "a"))
+                + ": "
+                + form.replace("#", generateExpression(random, random.nextInt(2))));
+      }
+      String source = "{" + String.join(", ", entries) + "}";
+      FeelSyntax syntax = FeelSyntax.parse(source);
+      MixedContext context = MixedContext.compileContext(syntax);
+      for (int trial = 0; context != null && trial < 8; trial++) {
+        VariableLookup variables = VariableLookup.of(generateVariables(random));
+        byte[] actual = context.evaluateJson(variables, 1_000);
+        if (actual != null) {
+          byte[] expected =
+              FeelEvaluation.evaluateExpression(syntax, new CostMeter(variables), null, 1_000)
+                  .json();
+          assertThat(normalizeJson(actual)).as(source).isEqualTo(normalizeJson(expected));
+          comparedCount++;
+        }
+      }
+    }
+    assertThat(comparedCount).isGreaterThan(1_000);
+  }
+
+  @Test
+  void laterMappingReadsTheDateOfAContextWithDirectEntries() throws Exception {
+    VariableMappings mappings =
+        new VariableMappings(
+            List.of(
+                new VariableMappings.Mapping(
+                    Expression.parse("={id: 1, due: date(\"2030-01-31\")}"), List.of("order")),
+                new VariableMappings.Mapping(
+                    Expression.parse("=order.due.year"), List.of("year"))));
+
+    assertThat(
+            mappings
+                .evaluateMappings(VariableLookup.EMPTY, VariableLookup.EMPTY, 0)
+                .getLast()
+                .value())
+        .asString(UTF_8)
+        .isEqualTo("2030");
   }
 
   @ParameterizedTest

@@ -60,7 +60,8 @@ class ValueCompressionTest {
 
   @Test
   void onlySamplesAKindThatShrinksLittleUntilItShrinksAgain() {
-    Supplier<ByteString> dense = () -> createRandomBytes(560).concat(ByteString.copyFrom(new byte[40]));
+    Supplier<ByteString> dense =
+        () -> createRandomBytes(560).concat(ByteString.copyFrom(new byte[40]));
     Supplier<ByteString> sparse = () -> ByteString.copyFrom(new byte[600]);
 
     assertThat(countCompressed(1, 1_600, dense)).isBetween(100, 101);
