@@ -2,6 +2,7 @@ package io.tierflow.partition.index;
 
 import static io.tierflow.protocol.StorageKeys.FIRST_INDEX_KIND;
 import static io.tierflow.protocol.StorageKeys.INDEX_KIND_COUNT;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -15,9 +16,7 @@ import io.tierflow.runtime.KeyValueReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexBounds {
   private static final int END_POSITION = Slots.COUNT * INDEX_KIND_COUNT;
+  private static final int HEADS_PER_PAGE = 256;
 
   /** A scan stops early at large values, which belong to other records than most indexes. */
   private static final int MAX_SCAN_BYTES = 4_096;
@@ -38,8 +38,12 @@ public final class IndexBounds {
   /** Held for the duration of a scan, and acquired before the monitor. */
   private final Object scanLock = new Object();
 
-  /** Below {@link #loadedEnd}, an index without a head is empty. */
-  private final Map<Integer, IndexHead> headsByPosition = new HashMap<>();
+  /**
+   * By position, in pages that exist once they are used. A hash map would double the cache misses
+   * of each mutation. Below {@link #loadedEnd}, an index without a head is empty.
+   */
+  private final @Nullable IndexHead[] @Nullable [] headPages =
+      new IndexHead[END_POSITION / HEADS_PER_PAGE][];
 
   private final BitSet headPositions = new BitSet();
   private final BitSet stalePositions = new BitSet();
@@ -78,7 +82,7 @@ public final class IndexBounds {
     List<ByteString> bounds = new ArrayList<>();
     synchronized (this) {
       for (int position = startPosition; position < startPosition + INDEX_KIND_COUNT; position++) {
-        IndexHead head = headsByPosition.get(position);
+        IndexHead head = findHead(position);
         if (head != null) {
           bounds.add(UnsafeByteOperations.unsafeWrap(head.getLowerBound()));
         }
@@ -134,7 +138,7 @@ public final class IndexBounds {
     ByteString startKey = getStartKey(startPosition);
     synchronized (this) {
       mutationsDuringScan = mutations;
-      IndexHead staleHead = headsByPosition.get(startPosition);
+      IndexHead staleHead = findHead(startPosition);
       if (staleHead != null) {
         // Skips the tombstones below the bound.
         startKey = UnsafeByteOperations.unsafeWrap(staleHead.getLowerBound());
@@ -208,13 +212,29 @@ public final class IndexBounds {
     }
   }
 
+  private @Nullable IndexHead findHead(int position) {
+    @Nullable IndexHead[] page = headPages[position / HEADS_PER_PAGE];
+    return page == null ? null : page[position % HEADS_PER_PAGE];
+  }
+
   private IndexHead getOrCreateHead(int position) {
-    headPositions.set(position);
-    return headsByPosition.computeIfAbsent(position, _ -> new IndexHead());
+    IndexHead head = findHead(position);
+    if (head == null) {
+      head = new IndexHead();
+      if (headPages[position / HEADS_PER_PAGE] == null) {
+        headPages[position / HEADS_PER_PAGE] = new IndexHead[HEADS_PER_PAGE];
+      }
+      requireNonNull(headPages[position / HEADS_PER_PAGE])[position % HEADS_PER_PAGE] = head;
+      headPositions.set(position);
+    }
+    return head;
   }
 
   private void removeHead(int position) {
-    headsByPosition.remove(position);
+    @Nullable IndexHead[] page = headPages[position / HEADS_PER_PAGE];
+    if (page != null) {
+      page[position % HEADS_PER_PAGE] = null;
+    }
     headPositions.clear(position);
     stalePositions.clear(position);
   }

@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.Prefetches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ public final class StoreRecords {
     for (LogEntry entry : entries) {
       Mutations.checkKnownFields(entry);
       if (entry.hasMutations()) {
+        Prefetches.prefetchBytes(entry.getMutations());
         batches.add(parseBatch(entry.getMutations()));
       }
     }

@@ -1,7 +1,7 @@
 package io.tierflow.storage.state;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.storage.state.table.Prefetches;
+import io.tierflow.runtime.Prefetches;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

@@ -59,10 +59,15 @@ final class HashIndex {
     return ABSENT;
   }
 
-  /** Returns the likeliest record for {@code hash} without comparing keys, or {@link #ABSENT}. */
+  /**
+   * Returns the likeliest record for {@code hash} without comparing keys, or else the address 0. It
+   * has no branch, whose misprediction would keep the misses of several calls from overlapping.
+   */
   int guessRecord(int hash) {
     long element = table[hash & (table.length - 1)];
-    return getHash(element) == hash ? (int) element - 1 : ABSENT;
+    int difference = getHash(element) ^ hash;
+    int matchMask = ~((difference | -difference) >> 31);
+    return Math.max(0, (int) element - 1) & matchMask;
   }
 
   /** Requires that the record's key is absent. */

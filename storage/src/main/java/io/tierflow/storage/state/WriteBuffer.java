@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.runtime.Prefetches;
 import io.tierflow.storage.state.table.TableBuilder;
 import io.tierflow.storage.state.table.TableFormat;
 import java.io.IOException;
@@ -37,7 +38,6 @@ final class WriteBuffer {
   private static final int INDEX_BYTES = 48;
 
   private static final int RANGE_BYTES = 256;
-  private static final int CACHE_LINE_BYTES = 64;
 
   /** The mutations or records whose cache misses are started together. */
   private static final int PREFETCH_COUNT = 32;
@@ -68,6 +68,7 @@ final class WriteBuffer {
   void applyMutations(List<Mutation> mutations) {
     byte[][] keys = new byte[PREFETCH_COUNT][];
     int[] hashes = new int[PREFETCH_COUNT];
+    int[] guesses = new int[PREFETCH_COUNT];
     for (int start = 0; start < mutations.size(); start += PREFETCH_COUNT) {
       int count = Math.min(PREFETCH_COUNT, mutations.size() - start);
       for (int index = 0; index < count; index++) {
@@ -75,10 +76,10 @@ final class WriteBuffer {
         hashes[index] = HashIndex.computeHash(keys[index]);
       }
       for (int index = 0; index < count; index++) {
-        int record = hashIndex.guessRecord(hashes[index]);
-        if (record != HashIndex.ABSENT) {
-          prefetchRecord(record);
-        }
+        guesses[index] = hashIndex.guessRecord(hashes[index]);
+      }
+      for (int index = 0; index < count; index++) {
+        prefetchRecord(guesses[index]);
       }
       for (int index = 0; index < count; index++) {
         applyMutation(mutations.get(start + index), keys[index], hashes[index]);
@@ -158,7 +159,7 @@ final class WriteBuffer {
     for (int index = 0; index < records.position(); index++) {
       int address = memory.getInt(records.get(index) + VALUE_ADDRESS);
       int valueBytes = Math.min(memory.getInt(records.get(index) + VALUE_SIZE), MAX_PREFETCH_BYTES);
-      for (int offset = 0; offset < valueBytes; offset += CACHE_LINE_BYTES) {
+      for (int offset = 0; offset < valueBytes; offset += Prefetches.LINE_BYTES) {
         memory.prefetchLine(address + offset);
       }
     }
@@ -174,7 +175,7 @@ final class WriteBuffer {
 
   private void prefetchRecord(int record) {
     memory.prefetchLine(record);
-    memory.prefetchLine(record + CACHE_LINE_BYTES - 1);
+    memory.prefetchLine(record + Prefetches.LINE_BYTES - 1);
   }
 
   private void addToTable(int record, TableBuilder table) throws IOException {

@@ -1,5 +1,6 @@
 package io.tierflow.storage.state.table;
 
+import io.tierflow.runtime.Prefetches;
 import io.tierflow.storage.state.table.BlockReader.Handle;
 import java.io.IOException;
 import java.nio.ByteBuffer;

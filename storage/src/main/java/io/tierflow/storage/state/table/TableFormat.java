@@ -113,7 +113,7 @@ public final class TableFormat {
     long value = 0;
     for (int index = 0; ; index++) {
       byte next = source.get(offset + index);
-      value |= (next & 0x7FL) << 7 * index;
+      value |= (next & 0x7FL) << (7 * index);
       if (next >= 0) {
         return value;
       }

@@ -1,5 +1,6 @@
 package io.tierflow.storage.state.table;
 
+import io.tierflow.runtime.Prefetches;
 import io.tierflow.runtime.ReadResult;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,12 +1,25 @@
-package io.tierflow.storage.state.table;
+package io.tierflow.runtime;
+
+import com.google.protobuf.ByteString;
 
 /** Java has no prefetch instruction, so a prefetch is a load whose result is of no use. */
 public final class Prefetches {
+  public static final int LINE_BYTES = 64;
+
   /** Only its loads matter, which the compiler cannot fold. No prefetch returns it. */
   @SuppressWarnings("FieldCanBeFinal")
   private static int impossibleBits = Integer.MIN_VALUE;
 
   private Prefetches() {}
+
+  /** These misses overlap, whereas a parser finds each field only after the previous one's miss. */
+  public static void prefetchBytes(ByteString bytes) {
+    int bits = 0;
+    for (int offset = 0; offset < bytes.size(); offset += LINE_BYTES) {
+      bits |= bytes.byteAt(offset);
+    }
+    consumeBits(bits);
+  }
 
   /**
    * Keeps the compiler from removing the loads of {@code bits}, which is not {@link
