@@ -140,6 +140,9 @@ final class LocalAudit implements Callable<Integer> {
 
   private List<PendingRestore> recordUnderFaults(LocalCluster cluster, List<Fault> faults)
       throws IOException, InterruptedException {
+    if (faults.contains(Fault.REBOOT)) {
+      cluster.useTokenDirectories();
+    }
     cluster.startNodes();
     cluster.initCluster();
     Recorder recorder =

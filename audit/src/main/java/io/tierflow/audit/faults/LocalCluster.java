@@ -35,6 +35,7 @@ public final class LocalCluster implements AutoCloseable {
   private final @Nullable Path libfaketime;
   private final Map<String, String> settings;
   private final Path tokenDirectory;
+  private boolean hasTokenDirectories;
   private final LinkProxy links = new LinkProxy();
 
   /** By node id: the processes that should be running. */
@@ -200,7 +201,9 @@ public final class LocalCluster implements AutoCloseable {
             "--cluster-port=" + (getGrpcPort(nodeId) + 2),
             "--members=" + members);
     Map<String, String> environment = command.environment();
-    environment.put("TIERFLOW_NODE_TOKEN_DIR", getTokenDirectory(nodeId).toString());
+    if (hasTokenDirectories) {
+      environment.put("TIERFLOW_NODE_TOKEN_DIR", getTokenDirectory(nodeId).toString());
+    }
     settings.forEach((name, value) ->
         environment.put("TIERFLOW_NODE_" + name.replace('-', '_').toUpperCase(Locale.ROOT), value));
     // Later options override earlier ones, so the caller's come last.
@@ -285,6 +288,13 @@ public final class LocalCluster implements AutoCloseable {
 
   void wipeDisk(int nodeId) throws IOException, InterruptedException {
     runFileCommand("rm", "-r", getNodeFile(nodeId, "data"));
+  }
+
+  /**
+   * Lets {@link #deleteToken} work for nodes that start later. Release 0.3.0 refuses the setting.
+   */
+  public void useTokenDirectories() {
+    hasTokenDirectories = true;
   }
 
   /** Has the effect that a reboot has on the node's admission. */
