@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       InstanceCommand.class,
       MessageCommand.class,
       IncidentCommand.class,
+      BatchCommand.class,
       HistoryCommand.class,
       ExportCommand.class,
       AutoComplete.GenerateCompletion.class

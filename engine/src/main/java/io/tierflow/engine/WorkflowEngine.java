@@ -12,6 +12,8 @@ import io.tierflow.engine.api.InstallationException;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
+import io.tierflow.engine.batch.BatchCoordinator;
+import io.tierflow.engine.batch.BatchWorker;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.codec.SlotCommandTimes;
@@ -42,6 +44,7 @@ import io.tierflow.engine.job.FailedGatewayLeases;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.request.RequestExecutor;
+import io.tierflow.engine.schema.BatchMessage;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SlotCommand;
@@ -83,6 +86,8 @@ public final class WorkflowEngine implements Engine {
   private final CleanupRescheduler cleanupRescheduler;
   private final InstallationPlanner installations;
   private final FailedGatewayLeases failedGatewayLeases;
+  private final BatchCoordinator batchCoordinator;
+  private final BatchWorker batchWorker;
 
   /** The slots that were acquired since the last scan of start timers began. */
   private final BitSet startTimerSlots = new BitSet();
@@ -102,19 +107,7 @@ public final class WorkflowEngine implements Engine {
         createDueIndex(
             RecordKind.DUE_TASK,
             (execution, entry) -> new DueTaskRunner(execution).runEntry(entry.key()));
-    JobDispatcher jobDispatcher =
-        new JobDispatcher(
-            host,
-            leases,
-            (transaction, entry, consumer) ->
-                executeAction(
-                    transaction,
-                    execution -> execution.getJobs().leaseFromBacklog(entry, consumer)),
-            (transaction, lease) ->
-                executeAction(
-                    transaction,
-                    execution ->
-                        execution.getJobs().revokeLease(lease.getJobKey(), lease.getLeaseId())));
+    JobDispatcher jobDispatcher = createJobDispatcher(leases);
     this.failedGatewayLeases =
         new FailedGatewayLeases(
             host,
@@ -126,6 +119,7 @@ public final class WorkflowEngine implements Engine {
                     transaction,
                     execution -> LeaseShortening.shortenLease(execution, entry, timeoutMillis)));
     Outbox outbox = new Outbox(host, RecordKind.OUTBOX, this::sendOrHoldSignal);
+    this.batchCoordinator = new BatchCoordinator(host);
     Holds holds = new Holds(host);
     TimerProgress timerProgress = new TimerProgress(host, dueTasks, holds.getInputs());
     this.services =
@@ -144,19 +138,41 @@ public final class WorkflowEngine implements Engine {
             new ResultWaiters(host),
             new LinkedHashSet<>(),
             holds,
-            new RequestRecords(host));
+            new RequestRecords(host),
+            batchCoordinator.getIndex());
     this.suspendedStarts = new SuspendedStarts(host, this::executeAction);
     this.executor = new TransactionExecutor(services, Behaviors::getBehavior, suspendedStarts);
     this.startTimerTasks = new StartTimerTasks(executor);
     this.dateTimerRescheduler = new DateTimerRescheduler(executor);
     this.cleanupRescheduler = new CleanupRescheduler(executor);
+    this.batchWorker = new BatchWorker(executor);
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes =
-        List.of(leases, dueTasks, services.requestRecords().getIndex(), suspendedStarts.getIndex());
+        List.of(
+            leases,
+            dueTasks,
+            services.requestRecords().getIndex(),
+            suspendedStarts.getIndex(),
+            services.batchTasks());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(outboxes);
     probedIndexes.addAll(dueIndexes);
     probedIndexes.add(jobDispatcher);
     this.slotProbe = new SlotProbe(host, probedIndexes);
+  }
+
+  private JobDispatcher createJobDispatcher(DueIndex leases) {
+    return new JobDispatcher(
+        host,
+        leases,
+        (transaction, entry, consumer) ->
+            executeAction(
+                transaction,
+                execution -> execution.getJobs().leaseFromBacklog(entry, consumer)),
+        (transaction, lease) ->
+            executeAction(
+                transaction,
+                execution ->
+                    execution.getJobs().revokeLease(lease.getJobKey(), lease.getLeaseId())));
   }
 
   @Override
@@ -186,6 +202,10 @@ public final class WorkflowEngine implements Engine {
             transaction.getTimeOffset().getMillis());
     if (command.getDelivery().getIsTrial()) {
       SlotCommands.runTrial(executor, transaction, command);
+      return;
+    }
+    if (command.hasBatch()) {
+      executeBatchMessage(command.getBatch(), transaction);
       return;
     }
     String mailboxKey = SlotCommands.getMailboxKey(command);
@@ -268,6 +288,7 @@ public final class WorkflowEngine implements Engine {
     slotProbe.acquireSlots(slots);
     suspendedStarts.acquireSlots(slots);
     cleanupRescheduler.acquireSlots(slots);
+    batchWorker.acquireSlots();
     dateTimerRescheduler.restartReview();
     startTimerSlots.set(slots.getStart(), slots.getEnd());
     if (!isScanningStartTimers) {
@@ -288,6 +309,8 @@ public final class WorkflowEngine implements Engine {
     slotProbe.releaseSlots(slots);
     suspendedStarts.releaseSlots(slots);
     cleanupRescheduler.releaseSlots(slots);
+    batchCoordinator.releaseSlots(slots);
+    batchWorker.releaseSlots(slots);
     dateTimerRescheduler.restartReview();
   }
 
@@ -323,6 +346,8 @@ public final class WorkflowEngine implements Engine {
     suspendedStarts.onTick();
     dateTimerRescheduler.onTick();
     cleanupRescheduler.onTick();
+    batchCoordinator.onTick();
+    batchWorker.onTick();
   }
 
   @Override
@@ -352,6 +377,14 @@ public final class WorkflowEngine implements Engine {
     return outboxes.stream()
         .mapToLong(Outbox::getPurgeBoundMillis)
         .reduce(Math.min(host.getTimeMillis(), timerBoundMillis), Math::min);
+  }
+
+  private void executeBatchMessage(BatchMessage message, Transaction transaction) {
+    if (message.hasOrder()) {
+      batchWorker.executeOrder(message, transaction);
+    } else {
+      transaction.runAfterSuccess(() -> batchCoordinator.onReport(message));
+    }
   }
 
   private DueIndex createDueIndex(RecordKind kind, BiConsumer<Execution, KeyValue> handler) {

@@ -126,6 +126,7 @@ final class MemoryCluster {
   final List<StoredPage> eventPages = new ArrayList<>();
 
   boolean isFirstTermAfterLevel1;
+  long requestDelayMillis;
   long maxScanBytes;
   long maxUnreservedPageBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
@@ -397,6 +398,11 @@ final class MemoryCluster {
     @Override
     public long getMonotonicMillis() {
       return nowMillis;
+    }
+
+    @Override
+    public long getRequestDelayMillis() {
+      return requestDelayMillis;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tierflow.simulation;
 
 import io.tierflow.protocol.schema.Backup;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.runtime.testing.Latency;
@@ -12,6 +13,8 @@ import io.tierflow.simulation.fault.FaultInjector;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.invariant.ConvergenceCheck;
 import io.tierflow.simulation.invariant.LeakCheck;
+import io.tierflow.simulation.workload.CaseFactory;
+import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload;
 import java.time.Duration;
@@ -36,6 +39,13 @@ class RandomBackupTest {
   }
 
   private static RandomSimulation.Summary runSeed(long seed) {
+    return runSeed(
+        seed, Workload.CaseType.values(), Commands.deployModels(Workload.PROCESS_IDS, ""));
+  }
+
+  /** {@code deployment} has the models that {@code caseTypes} use. */
+  static RandomSimulation.Summary runSeed(
+      long seed, CaseFactory[] caseTypes, ControlRequest deployment) {
     Scheduler scheduler = new Scheduler(seed);
     RandomGenerator random = scheduler.getRandom().split();
     List<FaultType> faultTypes =
@@ -47,11 +57,11 @@ class RandomBackupTest {
     scenario.archive.setLatency(Latency.ofMillis(1, random.nextBoolean() ? 20 : 700));
     double failureProbability = random.nextBoolean() ? 0 : 0.1;
     source.getMachines().forEach(Machine::start);
-    workload.deployModels();
+    workload.deployModels(deployment);
     workload.waitForDeployment();
     source.requireInitCommand();
     workload.startWorkers(4, WorkerProfile.createUnreliable());
-    workload.startArrivals(List.of(Workload.CaseType.values()), random.nextDouble(2, 10));
+    workload.startArrivals(List.of(caseTypes), random.nextDouble(2, 10));
 
     FaultInjector faults = startFaults(source, faultTypes, random);
     source.runFor(Duration.ofMillis(random.nextInt(2_000, 15_000)));
@@ -83,7 +93,7 @@ class RandomBackupTest {
         "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
     scenario.finishRestore(backup);
 
-    workload.startArrivals(List.of(Workload.CaseType.values()), 2);
+    workload.startArrivals(List.of(caseTypes), 2);
     target.runFor(Duration.ofSeconds(2));
     workload.finishAndVerify(TIMEOUT);
     target.waitUntilEmpty(

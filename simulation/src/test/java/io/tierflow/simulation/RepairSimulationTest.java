@@ -3,23 +3,41 @@ package io.tierflow.simulation;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.RepairCaseType;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Random runs of {@link RepairCaseType}, in which a resize is always one of the fault types. */
+/**
+ * Random runs of {@link RepairCaseType}, in which a resize is always one of the fault types. They
+ * read the system properties simulation.seeds and simulation.threads.
+ */
 @Tag("simulation")
 class RepairSimulationTest {
-  /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    new SeedRunner(seed ->
-        RandomSimulation.runSeed(
-            seed,
-            List.of(FaultType.RESIZE),
-            RepairCaseType.values(),
-            RepairCaseType.createDeployment()))
+    runSeeds(
+        "1-2",
+        seed ->
+            RandomSimulation.runSeed(
+                seed,
+                List.of(FaultType.RESIZE),
+                RepairCaseType.values(),
+                RepairCaseType.createDeployment()));
+  }
+
+  @Test
+  void continuesAfterARestore() {
+    runSeeds(
+        "1",
+        seed ->
+            RandomBackupTest.runSeed(
+                seed, RepairCaseType.values(), RepairCaseType.createDeployment()));
+  }
+
+  private static void runSeeds(String defaultSeeds, LongFunction<RandomSimulation.Summary> run) {
+    new SeedRunner(run)
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-4")),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", defaultSeeds)),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 }

@@ -51,6 +51,11 @@ public interface EngineHost {
 
   CostlyWorkSchedule getCostlyWorkSchedule();
 
+  /** Returns how much longer than on an idle node a request took in the last tick, at most. */
+  default long getRequestDelayMillis() {
+    return 0;
+  }
+
   boolean ownsSlot(int slot);
 
   /** Returns the partition to which commands for {@code slot} are sent now. It may be outdated. */

@@ -37,4 +37,5 @@ public record EngineServices(
     ResultWaiters resultWaiters,
     Set<String> failedStartProcessIds,
     Holds holds,
-    RequestRecords requestRecords) {}
+    RequestRecords requestRecords,
+    DueIndex batchTasks) {}

@@ -40,7 +40,7 @@ public record SearchCall(EngineHost host, GatewayId gateway, Request request) {
     sendResponse(rejection.toResponse().toBuilder());
   }
 
-  private void sendResponse(Response.Builder response) {
+  public void sendResponse(Response.Builder response) {
     host.sendResponse(gateway, response.setCallId(request.getCallId()).build());
   }
 }

@@ -62,6 +62,24 @@ public final class AtomicChange {
     }
   }
 
+  /** Like {@link #runChange}, but also undoes a change that has succeeded. */
+  public static void testChange(FlowContext execution, String expectation, Change<?> change)
+      throws Rejection {
+    try {
+      runChange(
+          execution,
+          expectation,
+          () -> {
+            change.applyChange();
+            throw new Rejection(Response.Status.OK, "");
+          });
+    } catch (Rejection outcome) {
+      if (outcome.getStatus() != Response.Status.OK) {
+        throw outcome;
+      }
+    }
+  }
+
   static Rejection createInvalidArgument(String cause) {
     return new Rejection(Response.Status.INVALID_ARGUMENT, cause);
   }

@@ -64,6 +64,13 @@ public final class IdempotencyKeys {
               + ":"
               + request.getCreateInstance().getProcessId();
       case BROADCAST_SIGNAL -> request.getBroadcastSignal().getName();
+      case CHANGE_BATCH ->
+          request.getChangeBatch().getBatchKey()
+              + ":"
+              + request.getChangeBatch().getSetModeValue()
+              + ":"
+              + request.getChangeBatch().getCreate().getDefinition().getIsDryRun()
+              + request.getChangeBatch().getCreate().getDefinition().getOperationCase().getNumber();
       case STORE_POLL_RESULT -> request.getStorePollResult().getJobType();
       case UPDATE_USER_TASK ->
           request.getUpdateUserTask().getChangeCase().getNumber()

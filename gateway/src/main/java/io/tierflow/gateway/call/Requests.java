@@ -1,6 +1,7 @@
 package io.tierflow.gateway.call;
 
 import io.tierflow.gateway.placement.InstancePlacement;
+import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
@@ -40,7 +41,8 @@ public final class Requests {
               Slots.getSlotOfCorrelationKey(request.getListMessages().getCorrelationKey());
           case BROADCAST_SIGNAL ->
               Slots.getSlotOfCorrelationKey(request.getBroadcastSignal().getName());
-          case GET_DEPLOYMENT_SEQUENCE -> request.getSlot();
+          case GET_DEPLOYMENT_SEQUENCE, QUERY_BATCH -> request.getSlot();
+          case CHANGE_BATCH -> Batches.HOME_SLOT;
           default -> Keys.getSlot(getTargetKey(request));
         };
     return request.setSlot(slot).build();

@@ -8,6 +8,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.ProtoUtils;
 import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.rest.BatchRoutes;
 import io.tierflow.gateway.rest.IndexQueries;
 import io.tierflow.gateway.rest.JsonQuery;
 import io.tierflow.gateway.rest.MessageSearch;
@@ -40,6 +41,15 @@ public final class QueryService {
                 api, "SearchMessages", body -> MessageSearch.parseSearch(body.getBytes(UTF_8))))
         .addMethod(createSearchMethod(api, "SearchElements", Entity.ELEMENT_INSTANCE))
         .addMethod(createSearchMethod(api, "SearchOperations", Entity.OPERATION))
+        .addMethod(
+            createMethod(
+                api, "GetBatch", key -> BatchRoutes.getBatch(Checks.parseLong("The key", key))))
+        .addMethod(
+            createMethod(
+                api, "SearchBatches", body -> BatchRoutes.searchBatches(body.getBytes(UTF_8))))
+        .addMethod(
+            createMethod(
+                api, "SearchBatchItems", body -> BatchRoutes.searchItems(body.getBytes(UTF_8))))
         .build();
   }
 

@@ -5,8 +5,12 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.ProtoUtils;
+import io.tierflow.gateway.api.BatchCalls;
 import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.gateway.validation.RepairRequests;
+import io.tierflow.protocol.schema.BatchChange;
+import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.MigrateInstance;
 import io.tierflow.protocol.schema.ModifyInstance;
 import io.tierflow.protocol.schema.Request;
@@ -22,12 +26,29 @@ public final class RepairService {
   public static final MethodDescriptor<MigrateInstance, Response> MIGRATE_INSTANCE =
       describeMethod("MigrateInstance", MigrateInstance.getDefaultInstance());
 
+  public static final MethodDescriptor<BatchDefinition, Response> CREATE_BATCH =
+      describeMethod("CreateBatch", BatchDefinition.getDefaultInstance());
+  public static final MethodDescriptor<BatchChange, Response> SET_BATCH_MODE =
+      describeMethod("SetBatchMode", BatchChange.getDefaultInstance());
+
   private RepairService() {}
 
   public static ServerServiceDefinition createDefinition(ClientApi api) {
     return ServerServiceDefinition.builder(SERVICE_NAME)
         .addMethod(MODIFY_INSTANCE, createHandler(api, RepairRequests::modifyInstance))
         .addMethod(MIGRATE_INSTANCE, createHandler(api, RepairRequests::migrateInstance))
+        .addMethod(
+            SET_BATCH_MODE,
+            createHandler(
+                api, change -> BatchRequests.setMode(change.getBatchKey(), change.getSetMode())))
+        .addMethod(
+            CREATE_BATCH,
+            GrpcCalls.createHandler((definition, options, call) ->
+                BatchCalls.startCall(
+                        api,
+                        options,
+                        result -> GrpcCalls.sendResult(call, result, response -> response))
+                    .createBatch(definition)))
         .build();
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import io.tierflow.gateway.deployment.DefinitionQueries;
 import io.tierflow.gateway.deployment.DefinitionQueries.ProcessVersion;
@@ -41,9 +40,6 @@ record DefinitionRoutes(DefinitionQueries definitions) {
           Comparator.comparing(process -> process.attributes().versionTag()),
           "tenantId",
           (_, _) -> 0);
-
-  /** A cursor is the offset of an item, so a deployment or deletion can shift a later page. */
-  private record Page(int offset, int limit) {}
 
   List<HttpRoute> createRoutes() {
     return List.of(
@@ -101,13 +97,15 @@ record DefinitionRoutes(DefinitionQueries definitions) {
             .and(found -> found.isLatest() || !needsLatest)
             .and(found -> !hasFormCondition || found.attributes().hasStartForm() == needsForm);
     Comparator<ProcessVersion> order = takeOrder(body);
-    Page page = takePage(body.takeObject("page"));
+    OffsetPage page = OffsetPage.parsePage(body.takeObject("page"));
     body.rejectUnreadFields();
     definitions.listProcesses(
         summaryFilter,
         found ->
             encodeJson(
-                describePage(found.stream().filter(modelFilter).sorted(order).toList(), page)),
+                page.describePage(
+                    found.stream().filter(modelFilter).sorted(order).toList(),
+                    DefinitionRoutes::describeProcess)),
         RestCalls.getOptions(call),
         json -> sendJson(call, json),
         failure -> RestCalls.sendFailure(call, failure));
@@ -129,43 +127,6 @@ record DefinitionRoutes(DefinitionQueries definitions) {
     }
     orders.add(Comparator.comparingLong(process -> process.definition().getKey()));
     return orders.stream().reduce(Comparator::thenComparing).orElseThrow();
-  }
-
-  private static Page takePage(JsonBody page) {
-    int limit = RestQueries.takePageSize(page);
-    int from = page.takeInt("from");
-    Checks.requireCondition(
-        from >= 0
-            && (from > 0 ? 1 : 0)
-                    + (page.hasField("after") ? 1 : 0)
-                    + (page.hasField("before") ? 1 : 0)
-                <= 1,
-        "page can have only one of from, after and before, and none can be negative");
-    if (page.hasField("before")) {
-      int end = Math.max(0, page.takeInt("before"));
-      return new Page(Math.max(0, end - limit), Math.min(end, limit));
-    }
-    long offset = page.hasField("after") ? page.takeInt("after") + 1L : from;
-    return new Page(Math.clamp(offset, 0, Integer.MAX_VALUE), limit);
-  }
-
-  private static JsonNode describePage(List<ProcessVersion> matches, Page page) {
-    List<JsonNode> items =
-        matches.stream()
-            .skip(page.offset())
-            .limit(page.limit())
-            .map(DefinitionRoutes::describeProcess)
-            .toList();
-    ObjectNode view = JsonNodeFactory.instance.objectNode();
-    view.putArray("items").addAll(items);
-    view.putObject("page")
-        .put("totalItems", matches.size())
-        .put("hasMoreTotalItems", false)
-        .put("startCursor", items.isEmpty() ? null : Integer.toString(page.offset()))
-        .put(
-            "endCursor",
-            items.isEmpty() ? null : Integer.toString(page.offset() + items.size() - 1));
-    return view;
   }
 
   private static JsonNode describeProcess(ProcessVersion process) {

@@ -90,10 +90,18 @@ final class JsonBody {
   }
 
   JsonBody takeFilter() {
-    JsonBody filter = takeObject("filter");
-    filter.isFilter = true;
-    DEFAULT_FILTER_LISTS.stream().filter(filter::hasEmptyList).forEach(filter::takeJson);
-    return filter;
+    return takeObject("filter").markAsFilter();
+  }
+
+  /** Makes {@link #rejectUnreadFields} refuse empty values too, and returns this object. */
+  JsonBody markAsFilter() {
+    isFilter = true;
+    DEFAULT_FILTER_LISTS.stream().filter(this::hasEmptyList).forEach(this::takeJson);
+    return this;
+  }
+
+  boolean hasObject(String name) {
+    return hasField(name) && requireNonNull(unreadFields.get(name))[0] == '{';
   }
 
   /**

@@ -23,23 +23,28 @@ final class RepairParsers {
   private RepairParsers() {}
 
   static Request parseModification(long instanceKey, JsonBody body) {
+    Modification.Builder modification = parseInstructionsWithoutMoves(body);
+    for (JsonBody move : body.takeItems("moveInstructions", MAX_INSTRUCTION_COUNT)) {
+      modification.addMoves(parseMove(move));
+    }
+    return RepairRequests.modifyInstance(
+        ModifyInstance.newBuilder()
+            .setInstanceKey(instanceKey)
+            .setModification(modification)
+            .build());
+  }
+
+  /** The moves of a batch have another form. */
+  static Modification.Builder parseInstructionsWithoutMoves(JsonBody body) {
     Modification.Builder modification = Modification.newBuilder();
     for (JsonBody activation : body.takeItems("activateInstructions", MAX_INSTRUCTION_COUNT)) {
       modification.addActivations(
           parseActivation(activation, "elementId")
               .setAncestorKey(Math.max(0, activation.takeLong(ANCESTOR_KEY))));
     }
-    for (JsonBody move : body.takeItems("moveInstructions", MAX_INSTRUCTION_COUNT)) {
-      modification.addMoves(parseMove(move));
-    }
-    modification
+    return modification
         .addAllTerminations(parseSelectors(body, "terminateInstructions"))
         .addAllSkips(parseSelectors(body, "skipInstructions"));
-    return RepairRequests.modifyInstance(
-        ModifyInstance.newBuilder()
-            .setInstanceKey(instanceKey)
-            .setModification(modification)
-            .build());
   }
 
   static Request parseMigration(long instanceKey, JsonBody body) {
@@ -64,7 +69,7 @@ final class RepairParsers {
     return plan;
   }
 
-  static List<ElementSelector> parseSelectors(JsonBody body, String field) {
+  private static List<ElementSelector> parseSelectors(JsonBody body, String field) {
     return body.takeItems(field, MAX_INSTRUCTION_COUNT).stream()
         .map(item ->
             RepairRequests.createSelector(

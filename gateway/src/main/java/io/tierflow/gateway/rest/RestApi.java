@@ -38,6 +38,7 @@ public final class RestApi {
     routes.addAll(new DefinitionRoutes(resources.definitions()).createRoutes());
     routes.addAll(new ResourceRoutes(api, resources).createRoutes());
     routes.addAll(new UserTaskRoutes(api).createRoutes());
+    routes.addAll(new BatchRoutes(api).createRoutes());
     return routes;
   }
 

@@ -187,6 +187,7 @@ public final class RequestRouter {
           GET_INSTANCE,
           GET_USER_TASK,
           GET_DEPLOYMENT_SEQUENCE,
+          QUERY_BATCH,
           FIND_INSTANCES,
           CONFIRM_HIT,
           LIST_MESSAGES,

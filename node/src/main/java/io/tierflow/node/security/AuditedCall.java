@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.ControlResponse;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,11 @@ final class AuditedCall implements CallRecorder {
   private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer().omittingInsignificantWhitespace();
   private static final String GRPC_DEPLOYMENT_PREFIX = "gateway_protocol.Gateway/Deploy";
-  private static final String REST_DEPLOYMENT = "POST /v2/deployments";
+  private static final String GRPC_BATCH_CREATION = "tierflow.v1.Repair/CreateBatch";
+
+  /** The deployment, and the calls that create a batch. */
+  private static final Pattern REST_CREATION =
+      Pattern.compile("POST /v2/(deployments|process-instances/.+)");
 
   private final AuditLog log;
   private final Identity identity;
@@ -70,9 +75,12 @@ final class AuditedCall implements CallRecorder {
     ObjectNode record = createRecord("outcome").put("status", status);
     switch (response) {
       case ControlResponse control -> record.put("status", control.getStatus().name());
-      case Message message when operation.startsWith(GRPC_DEPLOYMENT_PREFIX) ->
+      case Message message
+          when operation.startsWith(GRPC_DEPLOYMENT_PREFIX)
+              || operation.equals(GRPC_BATCH_CREATION) ->
           record.putRawValue("result", formatMessage(message));
-      case HttpReply reply when reply.status() == 200 && operation.equals(REST_DEPLOYMENT) ->
+      case HttpReply reply
+          when reply.status() == 200 && REST_CREATION.matcher(operation).matches() ->
           record.putRawValue("result", new RawValue(new String(reply.body(), UTF_8)));
       case null, default -> {}
     }

@@ -18,6 +18,7 @@ import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -74,6 +75,11 @@ public final class PartitionEngineHost implements EngineHost {
   @Override
   public CostlyWorkSchedule getCostlyWorkSchedule() {
     return state.environment.costlyWork;
+  }
+
+  @Override
+  public long getRequestDelayMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(state.environment.congestion.getRequestDelayNanos());
   }
 
   @Override

@@ -19,6 +19,12 @@ public final class CongestionMonitor {
   /** About 1 s, the interval of reports. */
   private static final int RECENT_TICKS = 50;
 
+  /** Lets the fastest commit follow a network that has become slower. */
+  private static final long MIN_COMMIT_GROWTH_NANOS = 1_000;
+
+  private long minCommitNanos = MIN_SLOW_COMMIT_NANOS;
+  private long maxCommitDelayNanos;
+  private long requestDelayNanos;
   private double meanCommitNanos;
   private long commitCount;
   private boolean hasSlowCommit;
@@ -26,6 +32,8 @@ public final class CongestionMonitor {
   private int ticksSinceCongestion = RECENT_TICKS;
 
   public void recordCommit(long latencyNanos) {
+    minCommitNanos = Math.min(latencyNanos, minCommitNanos + MIN_COMMIT_GROWTH_NANOS);
+    maxCommitDelayNanos = Math.max(maxCommitDelayNanos, latencyNanos - minCommitNanos);
     meanCommitNanos +=
         Math.max(COMMIT_WEIGHT, 1.0 / (double) ++commitCount)
             * ((double) latencyNanos - meanCommitNanos);
@@ -38,8 +46,17 @@ public final class CongestionMonitor {
             || tickDelayNanos > MAX_TICK_DELAY_NANOS
             || queuedCommandCount > MAX_QUEUED_COMMANDS;
     hasSlowCommit = false;
+    requestDelayNanos = Math.max(0, tickDelayNanos) + maxCommitDelayNanos;
+    maxCommitDelayNanos = 0;
     slowTickCount = isSlow ? Math.min(MIN_SLOW_TICKS, slowTickCount + 1) : 0;
     ticksSinceCongestion = isCongested() ? 0 : Math.min(RECENT_TICKS, ticksSinceCongestion + 1);
+  }
+
+  /**
+   * Returns the lateness of the last tick, plus that of the slowest commit since the one before.
+   */
+  public long getRequestDelayNanos() {
+    return requestDelayNanos;
   }
 
   public boolean isCongested() {

@@ -5,9 +5,10 @@ import io.tierflow.protocol.schema.ElementMove;
 import io.tierflow.protocol.schema.Modification;
 import java.util.List;
 
-/** The cases that modify and migrate instances. */
+/** The cases that modify and migrate instances, alone and in batches. */
 public enum RepairCaseType implements CaseFactory {
-  REPAIR;
+  REPAIR,
+  BATCH;
 
   /** These have the same behavior, and other indexes for their elements and variables. */
   static final List<String> PROCESS_IDS = List.of("repair-first", "repair-second");
@@ -44,6 +45,9 @@ public enum RepairCaseType implements CaseFactory {
 
   @Override
   public WorkloadCase createCase(Workload workload, String id) {
-    return new RepairCase(workload, id);
+    // Only 32 batches run at a time, and a long outage would queue thousands.
+    return this == REPAIR || workload.getCaseCount() >= 100
+        ? new RepairCase(workload, id)
+        : new BatchCase(workload, id);
   }
 }

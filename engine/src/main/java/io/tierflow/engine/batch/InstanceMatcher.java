@@ -1,0 +1,178 @@
+package io.tierflow.engine.batch;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.JsonScanner;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definition;
+import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.repair.ElementSearch;
+import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.HeldRecords;
+import io.tierflow.protocol.UnknownFormatException;
+import io.tierflow.protocol.Wildcards;
+import io.tierflow.protocol.schema.FilterCondition;
+import io.tierflow.protocol.schema.FilterCondition.Field;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.InstanceFilter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates an {@link InstanceFilter} on the present state of a process instance. */
+final class InstanceMatcher {
+  /** {@code valueTest} gets only present values. */
+  private record Condition(
+      Field field, String variableName, boolean needsAbsence, Predicate<String> valueTest) {
+    boolean holdsFor(List<String> values) {
+      return needsAbsence ? values.isEmpty() : values.stream().anyMatch(valueTest);
+    }
+  }
+
+  /** These need no element but the process. */
+  private final List<Condition> attributeConditions = new ArrayList<>();
+
+  private final List<Condition> stateConditions = new ArrayList<>();
+  private final List<Condition> elementConditions = new ArrayList<>();
+  private final List<InstanceMatcher> alternatives;
+
+  InstanceMatcher(InstanceFilter filter) {
+    for (FilterCondition condition :
+        Stream.concat(filter.getConditionsList().stream(), filter.getVariablesList().stream())
+            .toList()) {
+      List<Condition> group =
+          condition.getFieldValue() < Field.HAS_INCIDENT_VALUE
+              ? attributeConditions
+              : stateConditions;
+      (condition.getFieldValue() < Field.ELEMENT_ID_VALUE ? group : elementConditions)
+          .add(
+              new Condition(
+                  condition.getField(),
+                  condition.getVariableName(),
+                  condition.getOperator() == FilterCondition.Operator.IS_ABSENT,
+                  createValueTest(condition)));
+    }
+    alternatives = filter.getAlternativesList().stream().map(InstanceMatcher::new).toList();
+  }
+
+  /**
+   * Throws if the instance has too many elements to decide.
+   *
+   * @param incidentOwner if set, the only element that can satisfy the conditions on an element
+   */
+  boolean matchesInstance(Element process, @Nullable Element incidentOwner) throws Rejection {
+    if (!satisfiesAll(attributeConditions, process)
+        || (incidentOwner != null && !satisfiesAll(elementConditions, incidentOwner))) {
+      return false;
+    }
+    boolean searchesElement = incidentOwner == null && !elementConditions.isEmpty();
+    if (searchesElement || !stateConditions.isEmpty()) {
+      List<Element> elements = new ElementSearch(process).listLiveElements();
+      if ((searchesElement
+              && elements.stream()
+                  .noneMatch(
+                      element -> !element.isProcess() && satisfiesAll(elementConditions, element)))
+          || !stateConditions.stream()
+              .allMatch(condition -> condition.holdsFor(listStateValues(condition, elements)))) {
+        return false;
+      }
+    }
+    for (InstanceMatcher alternative : alternatives) {
+      if (alternative.matchesInstance(process, incidentOwner)) {
+        return true;
+      }
+    }
+    return alternatives.isEmpty();
+  }
+
+  /** Evaluates only the conditions that no step of the instance affects. */
+  boolean mayMatchInstance(Element process) {
+    return satisfiesAll(attributeConditions, process)
+        && (alternatives.isEmpty()
+            || alternatives.stream()
+                .anyMatch(alternative -> alternative.mayMatchInstance(process)));
+  }
+
+  private static boolean satisfiesAll(List<Condition> conditions, Element element) {
+    return conditions.stream()
+        .allMatch(condition -> condition.holdsFor(listValues(condition.field(), element)));
+  }
+
+  private static Predicate<String> createValueTest(FilterCondition condition) {
+    Set<String> values = new HashSet<>(condition.getValuesList());
+    return switch (condition.getOperator()) {
+      case IN -> values::contains;
+      case NOT_IN -> value -> !values.contains(value);
+      case IS_PRESENT, IS_ABSENT -> _ -> true;
+      case LIKE -> new Wildcards(condition.getValues(0));
+      case AT_LEAST -> value -> Long.parseLong(value) >= Long.parseLong(condition.getValues(0));
+      case AT_MOST -> value -> Long.parseLong(value) <= Long.parseLong(condition.getValues(0));
+      case UNRECOGNIZED -> throw new UnknownFormatException("an operator of a filter");
+    };
+  }
+
+  private static List<String> listStateValues(Condition condition, List<Element> elements) {
+    if (condition.field() == Field.HAS_INCIDENT) {
+      return listValue(elements.stream().anyMatch(Element::hasIncident));
+    }
+    return elements.stream()
+        .map(scope -> scope.getVariables().findLocal(condition.variableName()))
+        .filter(Objects::nonNull)
+        .map(json -> JsonScanner.decodeCompactly(json, 0, json.length))
+        .toList();
+  }
+
+  /** {@code element} is the process, unless {@code field} is one of an element. */
+  private static List<String> listValues(Field field, Element element) {
+    Definition definition = element.getDefinition();
+    InstanceAttributesOrBuilder attributes = element.getInstance().getAttributes();
+    return switch (field) {
+      case INSTANCE_KEY -> listValue(element.getKey());
+      case DEFINITION_KEY -> listValue(definition.getKey());
+      case VERSION -> listValue(definition.metadata().getVersion());
+      case PARENT_INSTANCE_KEY ->
+          element.isRoot() ? List.of() : listValue(element.getParent().getProcess().getKey());
+      case PARENT_ELEMENT_INSTANCE_KEY ->
+          element.isRoot() ? List.of() : listValue(element.getParent().getKey());
+      case START_TIME_MILLIS -> listValue(element.getDetails().getStartTimeMillis());
+      case PROCESS_ID -> listValue(definition.getProcessId());
+      case PROCESS_NAME -> listValue(definition.process().getName());
+      case VERSION_TAG -> listValue(definition.process().getVersionTag());
+      case BUSINESS_ID -> listValue(attributes.getBusinessId());
+      case CORRELATION_KEY ->
+          listValue(element.isRoot() ? element.getInstance().getPlacementKey() : "");
+      case TAG -> attributes.getTagsList();
+      case STATE -> listValue("ACTIVE");
+      case ELEMENT_ID -> listValue(element.getNode().getId());
+      case ELEMENT_HAS_INCIDENT -> listValue(element.hasIncident());
+      case ERROR_TYPE -> listValue(readIncident(element).getErrorType());
+      case ERROR_MESSAGE -> listValue(readIncident(element).getErrorMessage());
+      case HAS_INCIDENT, VARIABLE, UNRECOGNIZED ->
+          throw new UnknownFormatException("a field of a filter");
+    };
+  }
+
+  /** Returns an empty view if the element has no incident. */
+  private static IncidentView readIncident(Element element) {
+    ByteString record =
+        element.hasIncident()
+            ? HeldRecords.readRecord(
+                element.getInstance(),
+                RecordKind.INCIDENT.createKey(element.getDetails().getIncidentKey()))
+            : ByteString.EMPTY;
+    return Records.parseRecord(IncidentRecord.parser(), record).getView();
+  }
+
+  /** An empty text is absent. */
+  private static List<String> listValue(Object value) {
+    String text = value.toString();
+    return text.isEmpty() ? List.of() : List.of(text);
+  }
+}

@@ -1,0 +1,161 @@
+package io.tierflow.gateway.api;
+
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.validation.BatchRequests;
+import io.tierflow.protocol.Batches;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.BatchAnswer;
+import io.tierflow.protocol.schema.BatchChange;
+import io.tierflow.protocol.schema.BatchDefinition;
+import io.tierflow.protocol.schema.BatchItem;
+import io.tierflow.protocol.schema.BatchQuery;
+import io.tierflow.protocol.schema.BatchView;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/** The operations on batches that take several requests. One object serves one client's call. */
+public final class BatchCalls {
+  /** Sends one request, and calls back on the caller's thread. */
+  @FunctionalInterface
+  public interface Sender {
+    void sendRequest(Request request, Consumer<CallResult> callback);
+  }
+
+  private final Sender sender;
+  private final Consumer<CallResult> callback;
+
+  public BatchCalls(Sender sender, Consumer<CallResult> callback) {
+    this.sender = sender;
+    this.callback = callback;
+  }
+
+  /** All requests share the timeout of {@code options}. Only a change gets its idempotency key. */
+  public static BatchCalls startCall(
+      ClientApi api, CallOptions options, Consumer<CallResult> callback) {
+    long startNanos = System.nanoTime();
+    return new BatchCalls(
+        (request, onResult) -> {
+          long remainingMillis =
+              options.timeoutMillis() - Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+          api.submitCommand(
+              request,
+              new CallOptions(
+                  Math.max(0, remainingMillis),
+                  request.hasChangeBatch() ? options.idempotencyKey() : null,
+                  options.isCancelled()),
+              onResult);
+        },
+        callback);
+  }
+
+  /** With the key 0, the response has all batches. */
+  public static Request createQuery(long batchKey) {
+    return Request.newBuilder()
+        .setSlot(Batches.HOME_SLOT)
+        .setQueryBatch(BatchQuery.newBuilder().setGetBatch(batchKey))
+        .build();
+  }
+
+  /**
+   * First asks each partition for its next key. The batch therefore covers what was acknowledged
+   * before this call, and nothing that begins after it, whatever the clocks say.
+   */
+  public void createBatch(BatchDefinition definition) {
+    BatchRequests.checkDefinition(definition);
+    collectBounds(BatchChange.Creation.newBuilder().setDefinition(definition), new BitSet());
+  }
+
+  /** The response has the batch, and a page of its items. */
+  public void listItems(BatchQuery.Items query) {
+    sendQuery(
+        createQuery(query.getBatchKey()),
+        answer -> {
+          BatchView batch = answer.getBatches(0);
+          boolean hasNoFailure =
+              query.getState() == BatchItem.State.FAILED
+                  && Batches.hasEnded(batch)
+                  && batch.getFailedCount() == 0;
+          if (hasNoFailure) {
+            sendAnswer(answer.toBuilder());
+          } else {
+            collectItems(query, answer.toBuilder().setLastPosition(query.getAfter()));
+          }
+        });
+  }
+
+  private void collectBounds(BatchChange.Creation.Builder creation, BitSet boundSlots) {
+    int slot = boundSlots.nextClearBit(0);
+    if (slot == Slots.COUNT) {
+      sender.sendRequest(
+          Requests.addressToSlot(
+              Request.newBuilder().setChangeBatch(BatchChange.newBuilder().setCreate(creation))),
+          callback);
+      return;
+    }
+    sendQuery(
+        Request.newBuilder()
+            .setSlot(slot)
+            .setQueryBatch(BatchQuery.newBuilder().setGetKeyBound(true))
+            .build(),
+        answer -> {
+          // A slot that has moved meanwhile keeps its first bound.
+          BitSet newSlots = new BitSet();
+          answer
+              .getKeyBound()
+              .getSlotsList()
+              .forEach(slots -> newSlots.set(slots.getStart(), slots.getEnd()));
+          newSlots.andNot(boundSlots);
+          boundSlots.or(newSlots);
+          creation
+              .addBoundsBuilder()
+              .addAllSlots(Slots.listRanges(newSlots))
+              .setCounter(answer.getKeyBound().getCounter());
+          collectBounds(creation, boundSlots);
+        });
+  }
+
+  private void collectItems(BatchQuery.Items query, BatchAnswer.Builder page) {
+    if (!page.hasLastPosition() || page.getItemsCount() == query.getLimit()) {
+      sendAnswer(page);
+      return;
+    }
+    BatchQuery.Items.Builder rest =
+        query.toBuilder()
+            .setAfter(page.getLastPosition())
+            .setLimit(query.getLimit() - page.getItemsCount());
+    sendQuery(
+        Request.newBuilder()
+            .setSlot(Keys.getSlot(rest.getAfter().getKey()))
+            .setQueryBatch(BatchQuery.newBuilder().setListItems(rest))
+            .build(),
+        answer -> collectItems(query, page.clearLastPosition().mergeFrom(answer)));
+  }
+
+  private void sendAnswer(BatchAnswer.Builder answer) {
+    callback.accept(
+        new CallResult(Outcome.OK, Response.newBuilder().setBatchAnswer(answer).build()));
+  }
+
+  private void sendQuery(Request query, Consumer<BatchAnswer> onAnswer) {
+    sender.sendRequest(
+        query,
+        result -> {
+          if (result.isOk()) {
+            onAnswer.accept(result.response().getBatchAnswer());
+          } else if (result.outcome() == Outcome.UNKNOWN) {
+            callback.accept(
+                CallResult.createFailure(
+                    Outcome.UNAVAILABLE,
+                    "A leader did not answer in time. The request was not applied; retry later"));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+}
