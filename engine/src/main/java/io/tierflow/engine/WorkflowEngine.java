@@ -166,8 +166,7 @@ public final class WorkflowEngine implements Engine {
         leases,
         (transaction, entry, consumer) ->
             executeAction(
-                transaction,
-                execution -> execution.getJobs().leaseFromBacklog(entry, consumer)),
+                transaction, execution -> execution.getJobs().leaseFromBacklog(entry, consumer)),
         (transaction, lease) ->
             executeAction(
                 transaction,

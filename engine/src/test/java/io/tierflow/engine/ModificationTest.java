@@ -289,6 +289,25 @@ class ModificationTest extends EngineFixture {
   }
 
   @Test
+  void tokenThatReturnsToAnInterruptedScopeReopensItsEventSubProcesses() {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            SEQUENCE,
+            createEventSubProcess("stopped", true, createMessage("stop"), createTask("stopTask")),
+            createEventSubProcess("failed", true, Models.ERROR, createTask("errorTask")));
+    client.publishMessage("stop", "k", 0, "{}");
+
+    repair.modifyInstance(key, createMove("stopTask", "b"));
+    throwError(client.activateJob("b"), "E1", "{}");
+    assertThat(client.getActiveElementIds(key)).containsExactly("failed", "errorTask");
+    repair.modifyInstance(key, createMove("errorTask", "b"));
+    client.publishMessage("stop", "k", 0, "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("stopped", "stopTask");
+  }
+
+  @Test
   void startInstructionsReplaceTheStartEvent() {
     repair.deployProcess(
         PROCESS,

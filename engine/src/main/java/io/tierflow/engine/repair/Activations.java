@@ -30,6 +30,7 @@ final class Activations {
   private final Element process;
   private final List<Element> activatedElements = new ArrayList<>();
   private final List<Element> createdScopes = new ArrayList<>();
+  private final List<Element> resumedScopes = new ArrayList<>();
 
   Activations(FlowContext execution, Element process) {
     this.execution = execution;
@@ -88,8 +89,10 @@ final class Activations {
             "%s is inside the multi-instance activity '%s'. Give one of its instances as the ancestor, or move a token within it"
                 .formatted(node, scopeNode.getId()));
       }
+      resumeInterruptedScope(scope, scopeNode);
       scope = requireActive(getOrCreateScope(scope, scopeNode, isReusable), node);
     }
+    resumeInterruptedScope(scope, node);
     Element element = execution.getInterpreter().activateElement(scope, node);
     if (node instanceof EventSubProcess subProcess) {
       element.editDetails().setStartEventIndex(subProcess.getStartEvent().getIndex());
@@ -110,10 +113,17 @@ final class Activations {
   }
 
   /**
-   * Opens the waits of the created scopes. It follows the terminations, so that such a wait can
-   * take over a subscription, and all variables.
+   * Opens the waits of the created and resumed scopes. It follows the terminations, so that such a
+   * wait can take over a subscription, and all variables.
    */
   void openScopeWaits() throws StepFailure {
+    for (Element scope : resumedScopes) {
+      List<StartEvent> starts = Events.getEventSubProcessStarts((FlowContainer) scope.getNode());
+      execution
+          .getEvents()
+          .subscribeEvents(
+              scope, starts.stream().filter(start -> !Events.isSuspended(scope, start)).toList());
+    }
     for (Element scope : createdScopes) {
       execution.getEvents().subscribeEvents(scope, scope.getNode().getBoundaryEvents());
       execution
@@ -129,6 +139,14 @@ final class Activations {
             "it would activate %s inside %s, which it also terminates. To start a new instance of that scope, give an ancestor outside of it"
                 .formatted(element.getNode(), findTerminatedScope(element)));
       }
+    }
+  }
+
+  /** A token outside its event sub-processes undoes the interruption of {@code scope}. */
+  private void resumeInterruptedScope(Element scope, FlowNode child) {
+    if (scope.getDetails().getInterrupted() && !(child instanceof EventSubProcess)) {
+      scope.editDetails().clearInterrupted();
+      resumedScopes.add(scope);
     }
   }
 

@@ -107,11 +107,8 @@ final class ElementMigration {
   }
 
   private boolean canWaitFor(CatchEvent event) {
-    for (FailedEvent failed : element.getDetails().getFailedEventsList()) {
-      FlowNode kept = element.getDefinition().getNode(failed.getEventIndex());
-      if (failed.getIsSubscription() ? event.equals(kept) : Events.isEndedBy(event, kept)) {
-        return false;
-      }
+    if (Events.isSuspended(element, event)) {
+      return false;
     }
     return !(event instanceof StartEvent)
         || (!element.getDetails().getInterrupted()

@@ -283,10 +283,21 @@ public final class Events {
    * Returns whether an element that keeps the failed event {@code kept} does not wait for {@code
    * other}.
    */
-  public static boolean isEndedBy(FlowNode other, FlowNode kept) {
+  private static boolean isEndedBy(FlowNode other, FlowNode kept) {
     return isInterrupting(kept)
         ? other instanceof StartEvent || !(kept instanceof StartEvent)
         : other.equals(kept);
+  }
+
+  /** Returns whether a failed event keeps {@code owner} from waiting for {@code event}. */
+  public static boolean isSuspended(Element owner, FlowNode event) {
+    for (FailedEvent failed : owner.getDetails().getFailedEventsList()) {
+      FlowNode kept = owner.getDefinition().getNode(failed.getEventIndex());
+      if (failed.getIsSubscription() ? event.equals(kept) : isEndedBy(event, kept)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isInterrupting(FlowNode event) {
