@@ -222,6 +222,22 @@ class BatchTest extends EngineFixture {
   }
 
   @Test
+  void patternThatIsTooCostlyFailsOnlyItsItem() {
+    long key = deployAndStart("{'text':'" + "a".repeat(1 << 20) + "'}", TWO_TASKS);
+    client.createInstance(PROCESS, "k", "{'text':'" + "a".repeat(200) + "b'}");
+    BatchDefinition.Builder definition = BatchDefinition.newBuilder().setCancel(true);
+    definition
+        .getFilterBuilder()
+        .addVariables(
+            createCondition(Field.VARIABLE, Operator.LIKE, "*" + "a".repeat(200) + "b?")
+                .setVariableName("text"));
+
+    assertOutcome(waitForEnd(createBatch(definition)), BatchView.State.PARTIALLY_COMPLETED, 1, 1);
+
+    assertThat(client.isRunning(key)).isTrue();
+  }
+
+  @Test
   void suspendedAndCancelledBatchesChangeNothingAndCountExactly() {
     repair.deployProcess(PROCESS, COUNTER);
     List<Long> keys = createInstances(2_000, 3, "{'count':0,'key':'k'}");

@@ -2,6 +2,7 @@ package io.tierflow.engine.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
@@ -153,7 +154,7 @@ final class BatchOperation {
             || instance.getAttributes().getUndrainedSubscriptionCount() > 0;
     try {
       return isInStep ? matcher.mayMatchInstance(element.getProcess()) : isMatch(element);
-    } catch (Rejection undecided) {
+    } catch (Rejection | LimitExceededException undecided) {
       return true;
     }
   }
@@ -166,7 +167,7 @@ final class BatchOperation {
       if (element == null || !isMatch(element)) {
         return null;
       }
-    } catch (Rejection undecided) {
+    } catch (Rejection | LimitExceededException undecided) {
       return describeFailure(
           candidate, "Expected to evaluate the filter, but " + undecided.getMessage());
     }

@@ -28,11 +28,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates an {@link InstanceFilter} on the present state of a process instance. */
 final class InstanceMatcher {
+  private static final int COMPARISONS_PER_UNIT = 16;
+
   /** {@code valueTest} gets only present values. */
-  private record Condition(
-      Field field, String variableName, boolean needsAbsence, Predicate<String> valueTest) {
-    boolean holdsFor(List<String> values) {
-      return needsAbsence ? values.isEmpty() : values.stream().anyMatch(valueTest);
+  private record Condition(FilterCondition source, Predicate<String> valueTest) {
+    /** Throws LimitExceededException if the patterns could take longer than a step may. */
+    boolean holdsFor(Element element, List<String> values) {
+      if (source.getOperator() == FilterCondition.Operator.LIKE) {
+        long patternLength = source.getValues(0).length();
+        values.forEach(value ->
+            element
+                .getVariables()
+                .chargeCost(patternLength * value.length() / COMPARISONS_PER_UNIT));
+      }
+      return source.getOperator() == FilterCondition.Operator.IS_ABSENT
+          ? values.isEmpty()
+          : values.stream().anyMatch(valueTest);
     }
   }
 
@@ -52,12 +63,7 @@ final class InstanceMatcher {
               ? attributeConditions
               : stateConditions;
       (condition.getFieldValue() < Field.ELEMENT_ID_VALUE ? group : elementConditions)
-          .add(
-              new Condition(
-                  condition.getField(),
-                  condition.getVariableName(),
-                  condition.getOperator() == FilterCondition.Operator.IS_ABSENT,
-                  createValueTest(condition)));
+          .add(new Condition(condition, createValueTest(condition)));
     }
     alternatives = filter.getAlternativesList().stream().map(InstanceMatcher::new).toList();
   }
@@ -80,7 +86,8 @@ final class InstanceMatcher {
                   .noneMatch(
                       element -> !element.isProcess() && satisfiesAll(elementConditions, element)))
           || !stateConditions.stream()
-              .allMatch(condition -> condition.holdsFor(listStateValues(condition, elements)))) {
+              .allMatch(condition ->
+                  condition.holdsFor(process, listStateValues(condition.source(), elements)))) {
         return false;
       }
     }
@@ -102,7 +109,8 @@ final class InstanceMatcher {
 
   private static boolean satisfiesAll(List<Condition> conditions, Element element) {
     return conditions.stream()
-        .allMatch(condition -> condition.holdsFor(listValues(condition.field(), element)));
+        .allMatch(condition ->
+            condition.holdsFor(element, listValues(condition.source().getField(), element)));
   }
 
   private static Predicate<String> createValueTest(FilterCondition condition) {
@@ -118,12 +126,12 @@ final class InstanceMatcher {
     };
   }
 
-  private static List<String> listStateValues(Condition condition, List<Element> elements) {
-    if (condition.field() == Field.HAS_INCIDENT) {
+  private static List<String> listStateValues(FilterCondition condition, List<Element> elements) {
+    if (condition.getField() == Field.HAS_INCIDENT) {
       return listValue(elements.stream().anyMatch(Element::hasIncident));
     }
     return elements.stream()
-        .map(scope -> scope.getVariables().findLocal(condition.variableName()))
+        .map(scope -> scope.getVariables().findLocal(condition.getVariableName()))
         .filter(Objects::nonNull)
         .map(json -> JsonScanner.decodeCompactly(json, 0, json.length))
         .toList();

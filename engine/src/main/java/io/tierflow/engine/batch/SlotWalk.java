@@ -119,6 +119,7 @@ final class SlotWalk {
       List<Candidate> kept = new ArrayList<>();
       int count = 0;
       for (; count < candidates.size() && state.getBudget().allowsStep(); count++) {
+        state.getBudget().beginStep();
         state.getBudget().chargeStep();
         if (operation.mayMatch(state, candidates.get(count))) {
           kept.add(candidates.get(count));
