@@ -222,6 +222,21 @@ class BatchTest extends EngineFixture {
   }
 
   @Test
+  void variableConditionIgnoresEscapes() {
+    long escaped = deployAndStart("{'city':'K\\u00f6ln'}", TWO_TASKS);
+    long plain = client.createInstance(PROCESS, "k", "{'city':'Köln'}");
+
+    for (String value : List.of("\"Köln\"", " \"K\\u00F6ln\"")) {
+      BatchDefinition.Builder definition = BatchDefinition.newBuilder();
+      definition
+          .getFilterBuilder()
+          .addVariables(
+              createCondition(Field.VARIABLE, Operator.IN, value).setVariableName("city"));
+      assertSelected(definition, escaped, plain);
+    }
+  }
+
+  @Test
   void patternThatIsTooCostlyFailsOnlyItsItem() {
     long key = deployAndStart("{'text':'" + "a".repeat(1 << 20) + "'}", TWO_TASKS);
     client.createInstance(PROCESS, "k", "{'text':'" + "a".repeat(200) + "b'}");

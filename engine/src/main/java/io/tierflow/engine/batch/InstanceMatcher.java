@@ -11,6 +11,7 @@ import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.HeldRecords;
+import io.tierflow.protocol.CanonicalJson;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.Wildcards;
 import io.tierflow.protocol.schema.FilterCondition;
@@ -18,11 +19,11 @@ import io.tierflow.protocol.schema.FilterCondition.Field;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceFilter;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,11 @@ final class InstanceMatcher {
   }
 
   private static Predicate<String> createValueTest(FilterCondition condition) {
-    Set<String> values = new HashSet<>(condition.getValuesList());
+    Set<String> values =
+        condition.getValuesList().stream()
+            .map(value ->
+                condition.getField() == Field.VARIABLE ? CanonicalJson.respellText(value) : value)
+            .collect(Collectors.toSet());
     return switch (condition.getOperator()) {
       case IN -> values::contains;
       case NOT_IN -> value -> !values.contains(value);
@@ -134,6 +139,7 @@ final class InstanceMatcher {
         .map(scope -> scope.getVariables().findLocal(condition.getVariableName()))
         .filter(Objects::nonNull)
         .map(json -> JsonScanner.decodeCompactly(json, 0, json.length))
+        .map(json -> json.contains("\\") ? CanonicalJson.respellText(json) : json)
         .toList();
   }
 

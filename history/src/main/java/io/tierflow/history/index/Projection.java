@@ -51,12 +51,12 @@ import static io.tierflow.history.store.Column.VERSION;
 import static io.tierflow.history.store.Column.VERSION_TAG;
 import static io.tierflow.history.store.Column.WORKER;
 
-import io.tierflow.history.store.CanonicalJson;
 import io.tierflow.history.store.Row;
 import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.RowCache.RowId;
 import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
+import io.tierflow.protocol.CanonicalJson;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Element;
 import io.tierflow.protocol.event.Event;

@@ -8,13 +8,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.tierflow.history.store.CanonicalJson;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
+import io.tierflow.protocol.CanonicalJson;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tierflow.protocol.CanonicalJson;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -13,6 +13,7 @@ import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.CallRecorder;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
+import io.tierflow.protocol.schema.BatchDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,10 @@ class AccessControlTest {
     "POST, /v2/process-definitions/statistics/process-instances-by-version, READ_INSTANCES",
     "POST, /v2/jobs/1/completion, RUN_INSTANCES",
     "POST, /v2/process-instances/search/cancellation, CHANGE_INSTANCES",
+    "POST, /v2/process-instances/1/migration, CHANGE_INSTANCES",
+    "POST, /v2/process-instances/cancellation, CHANGE_INSTANCES",
+    "POST, /v2/batch-operations/1/suspension, CHANGE_INSTANCES",
+    "POST, /v2/batch-operation-items/search, READ_INSTANCES",
     "PATCH, /v2/jobs/search, CHANGE_INSTANCES",
     "DELETE, /v2/user-tasks/1/assignee, CHANGE_INSTANCES",
     "POST, /v2/unknown, CHANGE_INSTANCES"
@@ -127,6 +132,25 @@ class AccessControlTest {
     assertThat(Files.readAllLines(file).stream().filter(line -> !line.isEmpty()))
         .hasSize(callCount)
         .allMatch(line -> line.contains("\"name\":\"client.token\"") && !line.contains("content"));
+  }
+
+  @Test
+  void batchCreationIsDeniedToReadersAndAuditedWithoutVariables() throws Exception {
+    String method = "tierflow.v1.Repair/CreateBatch";
+    Path file = directory.resolve("audit.jsonl");
+    BatchDefinition.Builder definition = BatchDefinition.newBuilder().setCancel(true);
+    definition.getFilterBuilder().addConditionsBuilder().addValues("shipment");
+    definition.getFilterBuilder().addVariablesBuilder().addValues("secret");
+    try (AuditLog log = new AuditLog(file)) {
+      AccessControl access = new AccessControl(new Tokens(directory), null, log);
+
+      assertThat(checkCall(access, method, Role.READER).status().getCode())
+          .isEqualTo(Status.Code.PERMISSION_DENIED);
+      Objects.requireNonNull(checkCall(access, method, Role.CLIENT).recorder())
+          .recordRequest(definition.build());
+    }
+
+    assertThat(Files.readString(file)).contains("denial", "shipment").doesNotContain("secret");
   }
 
   private static CallAccess checkCall(AccessControl access, String methodName, Role role) {

@@ -1,4 +1,4 @@
-package io.tierflow.history.store;
+package io.tierflow.protocol;
 
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One spelling of a JSON text, in which the index stores and compares the values of variables: no
+ * One spelling of a JSON text, in which searches and batches compare the values of variables: no
  * whitespace between tokens, and only the escapes that a string needs. Numbers keep their digits.
  */
 public final class CanonicalJson {
