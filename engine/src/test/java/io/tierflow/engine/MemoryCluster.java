@@ -146,17 +146,16 @@ final class MemoryCluster {
   /** The index of the partition that owns the lower and the upper half of the slots. */
   private final int[] owners = {0, 1};
 
-  private final PriorityQueue<Event> events =
+  private final PriorityQueue<ScheduledEvent> events =
       new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::number));
+          Comparator.comparingLong(ScheduledEvent::timeMillis)
+              .thenComparingLong(ScheduledEvent::number));
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean areTasksPaused;
   private final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
   private long eventCount;
   private long termCount;
   long watermarkMillis;
-
-  private record Event(long timeMillis, long number, Runnable action) {}
 
   MemoryCluster(long seed) {
     random = new Random(seed);
@@ -307,7 +306,7 @@ final class MemoryCluster {
   }
 
   private void scheduleAction(long delayMillis, Runnable action) {
-    events.add(new Event(nowMillis + delayMillis, eventCount++, action));
+    events.add(new ScheduledEvent(nowMillis + delayMillis, eventCount++, action));
   }
 
   private void executeTransaction(int slot, Consumer<Transaction> body) {
