@@ -56,39 +56,9 @@ class BatchContractTest extends ClusterTest {
                 .getBatchOperationKey(),
             1,
             1);
-    String migrationKey = migration.getBatchOperationKey();
 
-    assertThat(migration.getStatus()).isEqualTo(BatchOperationState.PARTIALLY_COMPLETED);
     assertThat(getActiveElementIds(secondKey)).containsExactly("c");
-    assertThat(
-            client
-                .newBatchOperationItemsSearchRequest()
-                .filter(filter -> filter.batchOperationKey(migrationKey))
-                .execute()
-                .items())
-        .hasSize(2);
-    BatchOperationItem failure =
-        client
-            .newBatchOperationItemsSearchRequest()
-            .filter(filter ->
-                filter.batchOperationKey(migrationKey).state(BatchOperationItemState.FAILED))
-            .execute()
-            .singleItem();
-    assertThat(failure.getProcessInstanceKey()).isEqualTo(firstKey);
-    assertThat(failure.getErrorMessage()).contains("'a' has no mapping");
-    assertThat(
-            client
-                .newBatchOperationSearchRequest()
-                .filter(filter -> filter.operationType(BatchOperationType.MIGRATE_PROCESS_INSTANCE))
-                .execute()
-                .items())
-        .map(BatchOperation::getBatchOperationKey)
-        .contains(migrationKey);
-    assertRejected(
-        FAILED_PRECONDITION, client.newSuspendBatchOperationCommand(migrationKey)::execute);
-    assertRejected(
-        FAILED_PRECONDITION, client.newResumeBatchOperationCommand(migrationKey)::execute);
-    assertRejected(NOT_FOUND, client.newCancelBatchOperationCommand("12345")::execute);
+    assertOneItemFailed(migration, firstKey);
 
     client.newFailCommand(activateJob("a")).retries(0).execute();
     awaitBatch(
@@ -114,6 +84,40 @@ class BatchContractTest extends ClusterTest {
         2,
         0);
     assertThat(getInstance(firstKey).isMissingNode()).isTrue();
+  }
+
+  private void assertOneItemFailed(BatchOperation migration, long failedKey) {
+    String migrationKey = migration.getBatchOperationKey();
+    assertThat(migration.getStatus()).isEqualTo(BatchOperationState.PARTIALLY_COMPLETED);
+    assertThat(
+            client
+                .newBatchOperationItemsSearchRequest()
+                .filter(filter -> filter.batchOperationKey(migrationKey))
+                .execute()
+                .items())
+        .hasSize(2);
+    BatchOperationItem failure =
+        client
+            .newBatchOperationItemsSearchRequest()
+            .filter(filter ->
+                filter.batchOperationKey(migrationKey).state(BatchOperationItemState.FAILED))
+            .execute()
+            .singleItem();
+    assertThat(failure.getProcessInstanceKey()).isEqualTo(failedKey);
+    assertThat(failure.getErrorMessage()).contains("'a' has no mapping");
+    assertThat(
+            client
+                .newBatchOperationSearchRequest()
+                .filter(filter -> filter.operationType(BatchOperationType.MIGRATE_PROCESS_INSTANCE))
+                .execute()
+                .items())
+        .map(BatchOperation::getBatchOperationKey)
+        .contains(migrationKey);
+    assertRejected(
+        FAILED_PRECONDITION, client.newSuspendBatchOperationCommand(migrationKey)::execute);
+    assertRejected(
+        FAILED_PRECONDITION, client.newResumeBatchOperationCommand(migrationKey)::execute);
+    assertRejected(NOT_FOUND, client.newCancelBatchOperationCommand("12345")::execute);
   }
 
   /** None of these may be taken for a filter that selects everything. */
