@@ -34,6 +34,10 @@ The list of processes would have needed two counts per row, on an index with two
 
 Nothing but the status and a running batch refreshes by itself: an instance's view can have 4 MiB.
 
+## Batches
+
+A list comes from the index, and a batch reads the engine, so their counts can differ. The dialog therefore confirms the count of a dry run, not that of the list, and deletes the dry run afterwards.
+
 ## Tests
 
 `ConsoleInstancesTest` asks both questions in Chromium, repairs an instance, and puts markup into a name, a key, a variable and an error. `ConsoleTest` has the roles, and a cluster without the index.

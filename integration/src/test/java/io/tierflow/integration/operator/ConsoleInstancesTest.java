@@ -238,6 +238,74 @@ class ConsoleInstancesTest {
   }
 
   @Test
+  void repairsInstancesInBatchesAfterADryRun() throws Exception {
+    deployShipment("customs", "Clear customs");
+    IntStream.range(0, 5).forEach(index -> createShipment("-" + index));
+    List<ActivatedJob> jobs = activateJobs("customs", 5);
+    for (int index = 0; index < 3; index++) {
+      client
+          .newFailCommand(jobs.get(index))
+          .retries(0)
+          .errorMessage(index < 2 ? "no papers" : "no duty")
+          .execute();
+    }
+    client.newCompleteCommand(jobs.getLast()).execute();
+    deployShipment("inspection", "Inspect");
+
+    page.openLink("incidents?message=papers&process=" + processId);
+    page.refreshUntilText("#incidents", "2 open incidents");
+    page.clickText("#incidents", "Retry all");
+    runBatch("Retry 2 incidents", "2 done");
+
+    page.openLink("instances?version=1&process=" + processId);
+    page.refreshUntil(
+        "one incident is left",
+        () -> page.listTexts("#counts a").equals(List.of("Clear customs4! 1", "delivery1")));
+    page.clickText("#instances", "Migrate");
+    page.chooseOption("dialog [name=mapping]", "delivery");
+    page.clickText("dialog", "Count");
+    page.waitForText("#dry-run", "1 instance would change, and 4 would fail");
+    page.saveScreenshot("dry-run");
+    page.chooseOption("dialog [name=mapping]", "inspection");
+    runBatch("Migrate 5 instances", "5 done");
+    page.saveScreenshot("batch");
+
+    page.openLink("instances?element=inspection&process=" + processId);
+    page.refreshUntilText("#instances", "4 instances");
+    page.clickText("#instances", "Skip");
+    runBatch("Advance 4 instances", "4 done");
+
+    page.openLink("instances?element=delivery&process=" + processId);
+    page.refreshUntilText("#instances", "5 instances");
+    page.clickText("#instances", "Move");
+    page.chooseOption("dialog [name=target]", "inspection");
+    runBatch("Move 5 instances", "5 done");
+
+    page.openLink("instances?key=" + processId + "-0&process=" + processId);
+    page.refreshUntilText("#instances", "1 instance");
+    page.clickText("#instances", "Cancel all");
+    runBatch("Cancel 1 instance", "1 done");
+
+    page.clickText("#navigation", "Batches");
+    page.waitForText("#batches", "Retry of incidents");
+    assertThat(page.listTexts("#batches td:nth-child(2)"))
+        .map(String::strip)
+        .containsExactly(
+            "Cancellation", "Modification", "Modification", "Migration", "Retry of incidents");
+    page.saveScreenshot("batches");
+    page.openLink("instances?process=" + processId);
+    page.refreshUntil(
+        "the rest is running", () -> page.listTexts("#counts a").equals(List.of("Inspect4")));
+  }
+
+  private static void runBatch(String confirmation, String expectedProgress) throws Exception {
+    page.clickText("dialog", "Count");
+    page.clickText("dialog", confirmation);
+    page.waitForText("#batches h2", "COMPLETED");
+    assertThat(page.getText("#batches .progress")).isEqualTo(expectedProgress);
+  }
+
+  @Test
   void statesWhichIncidentsItOmits() throws Exception {
     deployModel(
         startModel("-task")

@@ -104,7 +104,7 @@ final class ConsolePage implements AutoCloseable {
   }
 
   void chooseOption(String selector, String value) throws Exception {
-    By option = By.cssSelector("%s option[value='%s']".formatted(selector, value));
+    By option = By.cssSelector("%s:enabled option[value='%s']".formatted(selector, value));
     TestCluster.waitUntil(
         selector + " offers " + value, () -> !browser.findElements(option).isEmpty());
     browser.findElement(option).click();

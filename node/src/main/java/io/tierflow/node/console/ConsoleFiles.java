@@ -22,6 +22,8 @@ public final class ConsoleFiles {
   private static final List<String> ASSET_NAMES =
       List.of(
           "api.js",
+          "batch-actions.js",
+          "batches.js",
           "cluster.js",
           "console.css",
           "diagram.js",

@@ -27,6 +27,7 @@ export function createDiagram(onSelect) {
   const showModel = (model, marks = { counts: [] }) => {
     element.hidden = !model;
     if (!model) return;
+    element.style.setProperty('--model-height', `${model.height}px`);
     port.postMessage({ model: model === shownModel ? null : model, marks });
     shownModel = model;
   };

@@ -7,6 +7,7 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
+/** @type {(id: string) => any} */
 export const getElement = id => document.getElementById(id);
 
 export const createElement = (tag, attributes = {}, ...children) =>

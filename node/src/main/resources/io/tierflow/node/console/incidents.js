@@ -1,5 +1,6 @@
 // The incidents of all instances.
 import { searchItems, sortDescending } from './api.js';
+import { createBatchRetryButton } from './batch-actions.js';
 import { createBadge, createElement, createRow, createTable } from './dom.js';
 import { createRetryButton } from './instance-actions.js';
 import { searchProcesses } from './models.js';
@@ -31,7 +32,7 @@ const createIncidentTable = incidents => createTable(['Instance', 'Process', 'El
   ...createIncidentCells(incident),
   incident.state === 'ACTIVE' ? createRetryButton(incident) : createState(incident.state))));
 
-/** @param {Query} query */
+/** @type {(query: Query) => Promise<Child>} */
 async function loadFromIndex(query) {
   const state = query.state === 'resolved' ? 'RESOLVED' : 'ACTIVE';
   const filter = {
@@ -44,7 +45,7 @@ async function loadFromIndex(query) {
     searchItems('incidents', { filter: { ...filter, state }, sort: sortDescending('creationTime'), page }));
   return [
     createHeading(formatQuantity(page.totalItems, state === 'ACTIVE' ? 'open incident' : 'resolved incident'),
-      createRefresh()),
+      state === 'ACTIVE' && page.totalItems > 0 && createBatchRetryButton(filter), createRefresh()),
     describeCoverage(index, state !== 'ACTIVE'),
     items.length > 0 ? createIncidentTable(items) : createNote('muted', 'No incident matches'),
     pager,
@@ -56,6 +57,7 @@ async function loadFromIndex(query) {
  * does not prove that another exists. A cursor is the first key of its page.
  * @param {string | undefined} startKey
  * @param {Error} indexFailure
+ * @returns {Promise<Child>}
  */
 async function loadFromEngine(startKey, indexFailure) {
   const incidents = [];

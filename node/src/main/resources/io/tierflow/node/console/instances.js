@@ -1,5 +1,6 @@
 // The list of instances, with its filters and the counts on the diagram of their process.
 import { searchItems, sendRequest } from './api.js';
+import { createBatchActions } from './batch-actions.js';
 import { createDiagram } from './diagram.js';
 import { createBadge, createElement, createRow, createSpan, createTable, formatCount } from './dom.js';
 import { fetchModel, fetchVersions, getElementName, listElementOptions, searchProcesses } from './models.js';
@@ -76,8 +77,9 @@ async function loadInstances(query) {
   const filter = createSearchFilter(query);
   const sort = [{ field: 'startDate', order: query.order === 'oldest' ? 'ASC' : 'DESC' }];
   const { items, page, index, pager } = await fetchPage(query, page => searchItems('process-instances', { filter, sort, page }));
+  const hasActions = isRunningOnly(query) && query.process && page.totalItems > 0;
   return [
-    createHeading(formatQuantity(page.totalItems, 'instance'), createRefresh()),
+    createHeading(formatQuantity(page.totalItems, 'instance'), hasActions && createBatchActions(filter), createRefresh()),
     describeCoverage(index, !isRunningOnly(query)),
     items.length > 0 ? createInstanceTable(items) : createNote('muted', 'No instance matches'),
     pager,
@@ -86,7 +88,7 @@ async function loadInstances(query) {
 
 /**
  * Sums the counts of `versions`. Those of ended elements are shown only for ended instances.
- * @type {(query: Query, versions: Version[]) => Promise<{counts: ElementCounts[], index?: Item}>}
+ * @type {(query: Query, versions: Version[]) => Promise<{counts: ElementCounts[], index?: Item, error?: Error}>}
  */
 async function fetchCounts(query, versions) {
   const answers = await Promise.all(versions.map(({ key }) =>

@@ -106,7 +106,7 @@ handleSubmit('sign-in', () => {
 });
 addEventListener('hashchange', () => isSignedIn && showView());
 addEventListener('keydown', event => {
-  if (event.key === '/' && !event.target.matches('input, textarea, select')) {
+  if (event.key === '/' && !document.activeElement.matches('input, textarea, select')) {
     event.preventDefault();
     getElement('search-text').select();
   }

@@ -5,7 +5,7 @@ import { fetchXml, searchItems, sendRequest, sortDescending } from './api.js';
  * @import { Item } from './api.js'
  * @typedef {{id: string, name: string, type: string}} FlowNode
  * @typedef {{id: string, sourceId: string, targetId: string, isConditional: boolean}} Flow
- * @typedef {{xml: string, hasDiagram: boolean, nodes: Map<string, FlowNode>, flows: Flow[]}} Model
+ * @typedef {{xml: string, hasDiagram: boolean, height: number, nodes: Map<string, FlowNode>, flows: Flow[]}} Model
  * @typedef {{key: string, version: number, runningCount: number, isDeleted: boolean}} Version
  */
 
@@ -57,9 +57,14 @@ function parseModel(document, processId) {
     targetId: flow.getAttribute('targetRef'),
     isConditional: flow.querySelector('conditionExpression') !== null,
   }));
-  const hasDiagram = [...document.querySelectorAll('BPMNShape')].some(shape => nodes.has(shape.getAttribute('bpmnElement')));
+  const plane = [...document.querySelectorAll('BPMNShape')].find(shape => nodes.has(shape.getAttribute('bpmnElement')))?.parentElement;
+  const hasDiagram = !!plane;
+  const ordinates = [...plane?.querySelectorAll('Bounds') ?? []]
+    .flatMap(bounds => [0, Number(bounds.getAttribute('height'))].map(offset => Number(bounds.getAttribute('y')) + offset))
+    .sort((first, second) => first - second);
+  const height = ordinates.at(-1) - ordinates[0] || 0;
   if (!hasDiagram) prepareLayout(process, elements, flows);
-  return { xml: new XMLSerializer().serializeToString(document.documentElement), hasDiagram, nodes, flows };
+  return { xml: new XMLSerializer().serializeToString(document.documentElement), hasDiagram, height, nodes, flows };
 }
 
 /** @type {(model: Model | null, elementId: string) => string} */

@@ -55,6 +55,7 @@ export async function loadTimeline({ items: [instance], index }, model, { elemen
   /** @type {(entities: string, timeField: string, filter: object, after?: string) => Promise<Page>} */
   const searchNewest = (entities, timeField, filter, after) =>
     searchItems(entities, { filter, sort: sortDescending(timeField), page: { limit: PAGE_SIZE, after } });
+  /** @type {Page} */
   const none = { items: [], page: { totalItems: 0 } };
   const [elements, incidents, operations, calls] = await Promise.all([
     hasPath ? searchNewest('element-instances', 'startDate', { processInstanceKey, elementId }, after) : none,

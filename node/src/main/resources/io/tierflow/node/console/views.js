@@ -1,4 +1,5 @@
 // Shows the view that the URL names. Without one, that is the cluster's.
+import { createBatchesView, createBatchView } from './batches.js';
 import { getElement } from './dom.js';
 import { createIncidentsView } from './incidents.js';
 import { createInstanceView } from './instance.js';
@@ -12,6 +13,7 @@ const FACTORY_BY_NAME = new Map([
   ['processes', createProcessesView],
   ['instances', key => key ? createInstanceView(key) : createInstancesView()],
   ['incidents', createIncidentsView],
+  ['batches', key => key ? createBatchView(key) : createBatchesView()],
   ['search', createSearchView],
 ]);
 
