@@ -52,4 +52,4 @@ The producer has no delivery timeout, because after one it would continue with t
 The stream has no slot ranges yet, so one process reads everything.
 
 On one core (`SinkBenchmark`, three warm runs): JSON Lines 276,000 to 305,000 events/s; Kafka 75,000 to 95,000 with the broker on the same core.
-The full load at `elements` is at least 127,000 events/s. Latency to Kafka was not measured.
+The full load at `elements` is at least 127,000 events/s. At 5,300 events/s, p99 from the transaction to a consumer of Kafka was 230 ms, of which the reader's interval is 200.

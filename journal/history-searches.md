@@ -57,6 +57,8 @@ So a search is refused where the answer would mislead them: if no instance in it
 
 ## Tests
 
+After `chaos --scenario grow-and-kill` at `elements`, the index had exactly the generator's 11,862 instances, 9,872 completions and 76,383 completed jobs. No test repeats that run.
+
 `IndexContract` compares random searches, pages in both directions and counts with a scan of a plain model, after restarts and repeats, with three thresholds of the planner.
 Ten planted defects each failed a test: no slot positions, no repair, no undo after a restore, no `isHistoryCut`, no sort after a short scan, no limit on the log,
 no overflow pages in the estimate, an acknowledgement after a failed write, the locale's collation, and sending on after Kafka's refusal.
