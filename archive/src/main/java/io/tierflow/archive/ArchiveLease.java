@@ -1,13 +1,16 @@
 package io.tierflow.archive;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right of one event loop's partitions to serve. Each read that finds no fence in the archive
- * extends it from the start of that read, so it ends before a standby has waited after its fence.
+ * The right of one node to serve. Each read that finds no fence in the archive extends it from the
+ * start of that read, so it ends before a standby has waited after its fence. It depends on no
+ * leadership, so a failover needs no read. Confined to its event loop, except for {@link #isValid}.
  */
 public final class ArchiveLease {
   public static final long DURATION_MILLIS = 30_000;
@@ -24,42 +27,51 @@ public final class ArchiveLease {
   private static final int MAX_PENDING_READ_COUNT = 3;
 
   private final EventLoop loop;
+  private final ArchiveAccess archives;
   private @Nullable ArchiveClient archive;
   private String location = "";
   private int pendingReadCount;
 
   /** Uptimes, which include suspensions. */
-  private long endMillis = Long.MIN_VALUE;
+  private volatile long endMillis = Long.MIN_VALUE;
 
   private long renewalMillis;
 
-  public ArchiveLease(EventLoop loop) {
+  public ArchiveLease(EventLoop loop, ArchiveAccess archives) {
     this.loop = loop;
+    this.archives = archives;
   }
 
+  /** Thread-safe. */
   public boolean isValid() {
     return getUptimeMillis() < endMillis;
   }
 
-  /** It does not depend on a leadership, so a failover needs no read. */
-  public void renewIfDue(ArchiveAccess archives, Metadata metadata) {
+  public void onMetadata(Metadata metadata) {
     BackupSchedule schedule = metadata.getBackups().getSchedule();
     String current =
         schedule.getArchive().getUsesLease() ? schedule.getSettings().getLocation() : "";
-    if (!current.equals(location)) {
-      if (archive != null) {
-        archive.close();
-      }
-      location = current;
-      archive = current.isEmpty() ? null : archives.openClient(loop, current);
-      pendingReadCount = 0;
-      renewalMillis = Long.MIN_VALUE;
+    if (current.equals(location)) {
+      return;
     }
-    if (archive != null
-        && pendingReadCount < MAX_PENDING_READ_COUNT
-        && getUptimeMillis() >= renewalMillis) {
-      readFence(archive, metadata.getClusterId());
+    if (archive != null) {
+      archive.close();
     }
+    location = current;
+    archive = current.isEmpty() ? null : archives.openClient(loop, current);
+    pendingReadCount = 0;
+    renewalMillis = Long.MIN_VALUE;
+    if (archive != null) {
+      renewPeriodically(archive, metadata.getClusterId());
+    }
+  }
+
+  private void renewPeriodically(ArchiveClient client, long clusterId) {
+    if (pendingReadCount < MAX_PENDING_READ_COUNT && getUptimeMillis() >= renewalMillis) {
+      readFence(client, clusterId);
+    }
+    client.runLater(
+        MILLISECONDS.toNanos(RETRY_DELAY_MILLIS), () -> renewPeriodically(client, clusterId));
   }
 
   private void readFence(ArchiveClient client, long clusterId) {
@@ -80,7 +92,7 @@ public final class ArchiveLease {
         },
         _ -> {
           pendingReadCount--;
-          renewalMillis = Math.min(renewalMillis, getUptimeMillis() + RETRY_DELAY_MILLIS);
+          renewalMillis = Long.MIN_VALUE;
         });
   }
 

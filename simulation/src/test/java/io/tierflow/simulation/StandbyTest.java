@@ -15,6 +15,8 @@ import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Restore;
+import io.tierflow.protocol.schema.SearchAnswer;
+import io.tierflow.protocol.schema.SearchQuery;
 import io.tierflow.protocol.schema.Standby;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -69,6 +71,7 @@ class StandbyTest {
         .isEqualTo(acknowledgedValue)
         .isGreaterThan(50);
     assertThat(archive.getChain().getIsComplete()).isTrue();
+    assertThat(searchPrimary()).contains("standby is promoted");
     assertThat(
             BackupScenario.submitOperation(scenario.cluster, createDeployment().toBuilder())
                 .getErrorMessage())
@@ -170,6 +173,7 @@ class StandbyTest {
     assertThat(Duration.ofNanos(acknowledgedCallNanos - cutOffNanos))
         .isBetween(Duration.ofSeconds(24), Duration.ofSeconds(30));
     assertThat(acknowledgedCallNanos).isLessThan(promotionNanos);
+    assertThat(searchPrimary()).contains("has no lease");
     assertThat(BackupScenario.submitOperationOnce(scenario.cluster, createDeployment()).getStatus())
         .isNotEqualTo(ControlResponse.Status.OK);
   }
@@ -392,6 +396,18 @@ class StandbyTest {
         };
     node.loop()
         .execute(() -> node.core().getGateway().submitRequest(request, 1_000, null, onResult));
+  }
+
+  private String searchPrimary() {
+    List<SearchAnswer> answers = new ArrayList<>();
+    RunningNode node = scenario.cluster.getMachine(0).getNode();
+    node.loop()
+        .execute(() ->
+            node.core()
+                .getGateway()
+                .getSearchCalls()
+                .submitQuery(SearchQuery.getDefaultInstance(), 1_000, answers::add));
+    return scenario.waitForResult(answers).getBody().toStringUtf8();
   }
 
   private static ControlRequest createDeployment() {

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.core;
 
 import io.tierflow.gateway.call.CallObserver;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.gateway.call.GatewayStats;
@@ -34,6 +35,7 @@ import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ public final class GatewayCore {
   private final ResultWaits resultWaits;
   private final SearchCalls searchCalls;
   private boolean isWarmingUp;
+  private BooleanSupplier hasLease = () -> false;
   private volatile ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
   private final JobBroker jobs;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
@@ -62,7 +65,7 @@ public final class GatewayCore {
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
     router = new RequestRouter(context, this::handleLinkChange);
-    searchCalls = new SearchCalls(loopContext, this::getRoutingMetadata);
+    searchCalls = new SearchCalls(loopContext, this::getRoutingMetadata, this::findClusterRefusal);
     listings = new RecordListings(context, router);
     instanceQueries = new InstanceQueries(context, router, listings);
     resultWaits = new ResultWaits(context, router);
@@ -110,6 +113,20 @@ public final class GatewayCore {
   public void onConnectionReset(int nodeId) {
     router.handleConnectionReset(nodeId);
     searchCalls.onConnectionReset(nodeId);
+  }
+
+  public void setLeaseCheck(BooleanSupplier check) {
+    hasLease = check;
+  }
+
+  /**
+   * Returns why the cluster's state is not the current one, as in a standby or after its promotion.
+   */
+  public @Nullable CallResult findClusterRefusal() {
+    CallResult refusal = RoutingFailures.findClusterRefusal(routingMetadata);
+    boolean lacksLease =
+        routingMetadata.getBackups().getArchive().getRequiresLease() && !hasLease.getAsBoolean();
+    return refusal == null && lacksLease ? RoutingFailures.NO_LEASE : refusal;
   }
 
   public SearchCalls getSearchCalls() {

@@ -40,13 +40,18 @@ public final class SearchCalls {
 
   private final LoopContext context;
   private final Supplier<Metadata> metadata;
+  private final Supplier<@Nullable CallResult> clusterRefusal;
   private final Map<Long, PendingCall> callsByQueryId = new LinkedHashMap<>();
   private BiConsumer<SearchQuery, Consumer<SearchAnswer>> index =
       (_, callback) -> callback.accept(NO_LOCAL_INDEX);
 
   private volatile @Nullable BiConsumer<SearchQuery, Consumer<SearchAnswer>> externalIndex;
 
-  public SearchCalls(LoopContext context, Supplier<Metadata> metadata) {
+  public SearchCalls(
+      LoopContext context,
+      Supplier<Metadata> metadata,
+      Supplier<@Nullable CallResult> clusterRefusal) {
+    this.clusterRefusal = clusterRefusal;
     this.context = context;
     this.metadata = metadata;
   }
@@ -97,9 +102,12 @@ public final class SearchCalls {
     HistorySettings settings = metadata.get().getHistory().getSettings();
     int nodeId = settings.getIndexNodeId();
     var external = externalIndex;
+    CallResult refusal = clusterRefusal.get();
     if (Restores.isInProgress(metadata.get().getRestore())) {
       callback.accept(
           createFailure(Status.UNAVAILABLE, "A restore is in progress. Retry after it finishes"));
+    } else if (refusal != null) {
+      callback.accept(createFailure(Status.UNAVAILABLE, refusal.response().getErrorMessage()));
     } else if (external != null) {
       long queryId = registerCall(context.nodeId(), timeoutMillis, callback);
       external.accept(

@@ -82,9 +82,9 @@ public final class RestQueries {
 
   /** Clients expect no body with either status. */
   private void getStatus(HttpCall call) {
-    api.getTopology(
-        _ -> call.respond(HttpReply.NO_CONTENT),
-        _ -> call.respond(new HttpReply(503, "", new byte[0], Map.of())));
+    api.checkServing(isServing ->
+        call.respond(
+            isServing ? HttpReply.NO_CONTENT : new HttpReply(503, "", new byte[0], Map.of())));
   }
 
   public static JsonQuery getInstance(long instanceKey) {

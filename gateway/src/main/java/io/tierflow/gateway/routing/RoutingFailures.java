@@ -49,6 +49,10 @@ public final class RoutingFailures {
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
           "The cluster's standby is promoted. The request was not applied; send it to the standby");
+  public static final CallResult NO_LEASE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This node has no lease from the log archive's store, so a standby may have taken over");
   static final CallResult UNREACHABLE =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
@@ -57,7 +61,7 @@ public final class RoutingFailures {
   private RoutingFailures() {}
 
   /** Returns the result of every call while the cluster serves none, or else null. */
-  static @Nullable CallResult findClusterRefusal(Metadata metadata) {
+  public static @Nullable CallResult findClusterRefusal(Metadata metadata) {
     if (Restores.isPausing(metadata.getRestore())) {
       return metadata.getRestore().hasStandby() ? STANDBY : RESTORING;
     }

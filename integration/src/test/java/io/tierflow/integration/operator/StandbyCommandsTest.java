@@ -7,6 +7,7 @@ import static io.tierflow.integration.support.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
+import io.tierflow.integration.support.NodeEndpoints;
 import io.tierflow.integration.support.TestCluster;
 import io.tierflow.protocol.Keys;
 import java.nio.file.Path;
@@ -61,6 +62,8 @@ class StandbyCommandsTest {
             .contains("with all that the primary has acknowledged");
       }
 
+      assertThat(NodeEndpoints.forNode(primary, 0).fetchStatusCode("/v2/status")).isEqualTo(503);
+      assertThat(NodeEndpoints.forNode(standby, 0).fetchStatusCode("/v2/status")).isEqualTo(204);
       ledger.finishAndVerify(promoted, ledger.getAcknowledgedCounts());
       assertThat(Keys.getCounter(MessageLedger.createInstance(promoted, "new", "")))
           .isGreaterThan(Keys.getCounter(lateInstanceKey));

@@ -1,6 +1,7 @@
 package io.tierflow.node.core;
 
 import io.tierflow.archive.ArchiveAccess;
+import io.tierflow.archive.ArchiveLease;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.ControlDisk;
 import io.tierflow.control.ControlPlane;
@@ -250,7 +251,12 @@ public final class NodeCore implements Network.Listener {
   /** Call before {@link #start}. */
   public void setArchiveAccess(ArchiveAccess archives) {
     control.setArchiveAccess(archives);
-    replicaLoops.getLoops().forEach(loop -> loop.getPartitions().setArchiveAccess(archives));
+    ArchiveLease lease = new ArchiveLease(context.loop(), archives);
+    addMetadataListener(lease::onMetadata);
+    gateway.setLeaseCheck(lease::isValid);
+    replicaLoops
+        .getLoops()
+        .forEach(loop -> loop.getPartitions().setArchiveAccess(archives, lease::isValid));
   }
 
   /** {@code listener} receives each version once it is stored. */

@@ -23,7 +23,8 @@ public final class PrimaryFence {
 
   /** While it is false, the partition accepts no request and starts no background work. */
   public boolean isServing() {
-    return !isFenced && (!state.counters.requiresLease || state.environment.lease.isValid());
+    return !isFenced
+        && (!state.counters.requiresLease || state.environment.hasLease.getAsBoolean());
   }
 
   public void advanceFence() {

@@ -1,7 +1,6 @@
 package io.tierflow.partition.host;
 
 import io.tierflow.archive.ArchiveAccess;
-import io.tierflow.archive.ArchiveLease;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
@@ -18,6 +17,7 @@ import io.tierflow.runtime.LoopContext;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** What the partition leaders of one event loop share. Confined to that loop. */
@@ -70,7 +70,7 @@ public final class PartitionEnvironment {
   public long unappliedBytes;
 
   public ArchiveAccess archives = ArchiveAccess.NONE;
-  public final ArchiveLease lease;
+  public BooleanSupplier hasLease = () -> false;
 
   /** The size of the committed mutations that wait for their upload into a backup. */
   public long backupBacklogBytes;
@@ -97,7 +97,6 @@ public final class PartitionEnvironment {
     this.indexScans = new ScanQueue(context, 2);
     this.recoveryScans = new ScanQueue(context, 2);
     this.searchScans = new ScanQueue(context, 1);
-    this.lease = new ArchiveLease(context.loop());
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger = new BatchTrigger(context.loop(), 0, proposeBatches);
   }
