@@ -8,7 +8,6 @@ public final class BatchTrigger {
   private final EventLoop loop;
   private final long intervalNanos;
   private final Runnable action;
-  private boolean isLong;
   private long earliestRunNanos;
   private boolean scheduled;
 
@@ -16,12 +15,6 @@ public final class BatchTrigger {
     this.loop = loop;
     this.intervalNanos = intervalNanos;
     this.action = action;
-  }
-
-  public static BatchTrigger createForLongTask(EventLoop loop, Runnable action) {
-    BatchTrigger trigger = new BatchTrigger(loop, 0, action);
-    trigger.isLong = true;
-    return trigger;
   }
 
   /** Ensures that the action starts after this call returns. */
@@ -33,8 +26,6 @@ public final class BatchTrigger {
     long delayNanos = earliestRunNanos - loop.getMonotonicNanos();
     if (delayNanos > 0) {
       loop.schedule(delayNanos, this::runAction);
-    } else if (isLong) {
-      loop.executeLongTask(this::runAction);
     } else {
       loop.execute(this::runAction);
     }

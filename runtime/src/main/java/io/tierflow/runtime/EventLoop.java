@@ -8,14 +8,6 @@ public interface EventLoop {
   /** Runs {@code task} on this loop, after the tasks submitted before it. Thread-safe. */
   void execute(Runnable task);
 
-  /**
-   * As {@link #execute}, but later tasks may run first, and their output may be flushed first. Call
-   * from this loop only.
-   */
-  default void executeLongTask(Runnable task) {
-    execute(task);
-  }
-
   /** Runs {@code task} on this loop after {@code delayNanos}. Call from this loop only. */
   Timer schedule(long delayNanos, Runnable task);
 

@@ -46,11 +46,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public void executeLongTask(Runnable task) {
-    ioLoop.executeLongTask(() -> runTask(task));
-  }
-
-  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     if (ioLoop.isShuttingDown()) {
       return () -> {};

@@ -83,7 +83,7 @@ public final class CommandScheduler {
     this.clock = clock;
     this.pipeline = pipeline;
     this.directory = directory;
-    this.runTrigger = BatchTrigger.createForLongTask(loop, this::runCommands);
+    this.runTrigger = new BatchTrigger(loop, 0, this::runCommands);
   }
 
   public void submitCommand(Command command) {
