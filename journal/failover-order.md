@@ -48,6 +48,31 @@ The gain grows with the clients: about 15 µs each. On a kernel that closes in t
 
 **Partition loops move first** when the loops spread at a reset. They had waited while a client loop's channels were registered with another thread. Not measured by itself.
 
+## Result
+
+A quiet machine, the usual command with 200,000 instances, `--downtime 1s --fault-interval 4s` and the tracing patch; three alternating runs of two kills. "Before" is the same commit without the three changes above and the [shorter warm-up](early-return.md).
+"After" also had four partition loops instead of two, which was dropped afterwards.
+
+| ms | Before | After |
+| --- | --- | --- |
+| **Stall** | 258, 134; 215, 145; 239, 148 | 262, 166; 243, 131; 197, 166 |
+| Longest wait of a sampled publication | 208, 83; 172, 141; 126, 135 | 169, 95; 153, 126; 197, 83 |
+| From the last event of the killed process to the last engine's start | 79, 38; 60, 47; 43, 56 | 69, 50; 41, 24; 48, 23 |
+| C2's CPU time on both survivors in the first 300 ms | 217, 81; 175, 123; 89, 75 | 391, 172; 318, 161; 266, 215 |
+| Jobs that waited for their timeout | 8, 4; 8, 2; 10, 5 | 5, 2; 3, 0; 2, 0 |
+| Until the node is healthy again, s | 24.1 to 25.0 | 17.0 to 19.7 |
+| Stall at its return | 158, 161; 207, 163; 161, 113 | 259, 224; 395, 233; 242, 179 |
+
+**The stall did not fall:** its median is 181 ms in both. I had expected 30 to 50 ms less. Engines start about 7 ms sooner, and 12 jobs waited for their timeout against 37, but:
+
+- In 9 of the 12 kills, the slowest sampled call was a job's completion that waited about 110 ms for its worker's new connection. One generator process builds all 666, which the nodes accept in 0.1 ms each.
+  A stall of 100 ms cannot be shown with that generator.
+- The shorter warm-up leaves twice the compilation in a kill that comes 4 s later, and costs about 75 ms at the return. In return, the node leads after 16 to 18 s instead of 26 to 27 s.
+- A publication to a moved partition takes about 100 ms: 45 until an engine runs, 10 in its queue, and 30 for a batch and a commit on loops that use 2.7 of 4 cores.
+
+Not measured: 5 million instances. The other scenarios ran only beside builds on the same cores, with the generator on 4: planned stops stalled for 434, 478 and 767 ms, a kill beside a cold node for 628 ms, and `reconnect-workers` for 962 and 856 ms.
+There all 2,000 connections were back within 0.75 s, but "workers served" was 3.6 to 3.8 s. That is probably the rule that refuses an empty answer to a poll for 3 s after a node's failure, because the generator counts only an answered poll.
+
 ## Tried or considered, and dropped
 
 | Option | Result |
