@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoopPlacementTest {
-  private final LoopPlacement placement = new LoopPlacement(5, 4, 2);
+  private final LoopPlacement placement = new LoopPlacement(5, 4);
 
   @Test
   void keepsAllLoopsOnOneThreadUntilItIsFull() {
@@ -21,16 +21,8 @@ class LoopPlacementTest {
   }
 
   @Test
-  void splitsASaturatedThreadBehindTheClientLoopsWithinTwelveSamples() {
+  void splitsASaturatedThreadEvenlyWithinTwelveSamples() {
     addSamples(12, 0.15, 0.15, 0.2, 0.25, 0.25);
-
-    assertThat(getThreadIndexes()).containsExactly(0, 0, 1, 1, 1);
-  }
-
-  @Test
-  void evensOutTwoThreadsOnceTheLaterLoopsFillOne() {
-    addSamples(12, 0.15, 0.15, 0.2, 0.25, 0.25);
-    addSamples(12, 0.2, 0.2, 0.25, 0.37, 0.37);
 
     assertThat(getThreadIndexes()).containsExactly(0, 0, 0, 1, 1);
   }
