@@ -34,7 +34,7 @@ The slowest calls on the quiet machine are those that pass a second commit or me
 
 ## Designs
 
-PLACEMENT
+Three designs tried to remove hops or waits, and none is in the product. "Gateway's median" is from parsing to the reply. Variants took turns inside one cluster in windows of 3 s, at scale 1 unless stated.
 
 | Design | Loops' CPU per message, µs | Gateway's median, ms | Verdict |
 | --- | --- | --- | --- |
@@ -44,7 +44,8 @@ PLACEMENT
 | A period of 0.3 ms | 187 | 11 | The [known curve](movable-loops.md#period-proposals-and-hand-offs) |
 | No pause | 182 | 9 | The same |
 | No wait for the previous commit | 172 | 17 | The same |
-| One partition loop per core, at scale 0.66, three runs each | Not measured | 11.8 to 13.9, against 11.8 to 12.1 | Dropped. It gained nothing on 48 machines either |
+| The main loop on the partitions' thread while they fit, which removes four of a commit's six hand-offs between threads. Scale 0.6, eight windows each, busy machine | 170, against 164 | 18.2, against 18.9 | Dropped: an append then waits for the end of a longer iteration. The commit "Keep the main loop with the partitions while they fit one thread" has it |
+| One partition loop per core, at scale 0.66, three runs each | Not measured | 11.8 to 13.9, against 11.8 to 12.1, with the generator | Dropped. It gained nothing on 48 machines either |
 | Time slices of 0.1 ms for the log writer, and 0.5 ms for the loops; envelopes encoded into an array | 117 to 123, against 103 | 14 to 18, against 14 | No gain; the windows differed by more than the variants could |
 
 ## CPU
