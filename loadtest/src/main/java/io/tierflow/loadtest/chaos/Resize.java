@@ -39,7 +39,10 @@ final class Resize implements Scenario {
               : status.controlLeader();
       fault.addDescription("kill node " + nodeId);
       fault.getCluster().killNodes(List.of(nodeId));
-      fault.awaitStatus("new leaders", each -> each.hasMatchingLeaders(List.of(nodeId)));
+      // A partition that is created meanwhile may need this node for its first election.
+      fault.awaitStatus(
+          "new leaders",
+          each -> each.retainPartitionsOf(status).hasMatchingLeaders(List.of(nodeId)));
       fault.getCluster().startNode(nodeId);
       fault.waitForInterval();
     }

@@ -28,6 +28,18 @@ class ClusterStatusTest {
   }
 
   @Test
+  void ignoresALeaderlessPartitionThatWasCreatedAfterTheFault() throws IOException {
+    ClusterStatus before = ClusterStatus.parseJson(HEALTHY);
+    ClusterStatus after =
+        ClusterStatus.parseJson(
+            HEALTHY.replace("\"partitions\": [", "\"partitions\": [{\"id\": 2}, "));
+
+    assertThat(after.hasMatchingLeaders(List.of())).isFalse();
+    assertThat(after.retainPartitionsOf(before).hasMatchingLeaders(List.of())).isTrue();
+    assertThat(after.retainPartitionsOf(before).hasMatchingLeaders(List.of(3))).isFalse();
+  }
+
+  @Test
   void choosesVictimsThatLeaveEveryQuorum() throws IOException {
     ClusterStatus status = ClusterStatus.parseJson(HEALTHY);
 
