@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.protocol.schema.BackupSchedule;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.protocol.schema.Standby;
@@ -17,6 +18,8 @@ import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.invariant.ConvergenceCheck;
 import io.tierflow.simulation.invariant.LeakCheck;
 import io.tierflow.simulation.invariant.Violation;
+import io.tierflow.simulation.workload.CaseFactory;
+import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload;
 import io.tierflow.storage.log.LogSettings;
@@ -46,10 +49,17 @@ class RandomArchiveTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    new SeedRunner(seed -> new Run(seed).runToEnd())
+    new SeedRunner(seed ->
+        runSeed(seed, Workload.CaseType.values(), Commands.deployModels(Workload.PROCESS_IDS, "")))
         .runSeeds(
             SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-4")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+  }
+
+  /** The seed modulo 4 selects the {@link Ending}. */
+  static RandomSimulation.Summary runSeed(
+      long seed, CaseFactory[] caseTypes, ControlRequest deployment) {
+    return new Run(seed).runToEnd(List.of(caseTypes), deployment);
   }
 
   /** The log's limit must hold the writes of one interval, or else no chain lasts. */
@@ -87,15 +97,15 @@ class RandomArchiveTest {
       scenario = new ArchiveScenario(new BackupScenario(primary, workload));
     }
 
-    RandomSimulation.Summary runToEnd() {
+    RandomSimulation.Summary runToEnd(List<CaseFactory> caseTypes, ControlRequest deployment) {
       SimulatedArchive store = scenario.backups.archive;
       store.setLatency(Latency.ofMillis(1, random.nextBoolean() ? 20 : 200));
       primary.getMachines().forEach(Machine::start);
-      workload.deployModels();
+      workload.deployModels(deployment);
       workload.waitForDeployment();
       primary.requireInitCommand();
       workload.startWorkers(4, WorkerProfile.createUnreliable());
-      workload.startArrivals(List.of(Workload.CaseType.values()), random.nextDouble(1, 5));
+      workload.startArrivals(caseTypes, random.nextDouble(1, 5));
       BackupSchedule.Builder schedule =
           ArchiveScenario.createSchedule().setIntervalMillis(random.nextLong(10_000, 30_000));
       schedule
@@ -123,7 +133,7 @@ class RandomArchiveTest {
           scenario.verifyAllPoints() > 0, "the archive has points", scenario::getChain);
       primary.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
       SimulatedCluster target = scenario.backups.getCluster();
-      workload.startArrivals(List.of(Workload.CaseType.values()), 2);
+      workload.startArrivals(caseTypes, 2);
       target.runFor(Duration.ofSeconds(2));
       workload.finishAndVerify(TIMEOUT);
       target.waitUntilEmpty(

@@ -34,6 +34,15 @@ class RepairSimulationTest {
                 seed, RepairCaseType.values(), RepairCaseType.createDeployment()));
   }
 
+  @Test
+  void continuesAfterAPromotion() {
+    runSeeds(
+        "1",
+        seed ->
+            RandomArchiveTest.runSeed(
+                seed, RepairCaseType.values(), RepairCaseType.createDeployment()));
+  }
+
   private static void runSeeds(String defaultSeeds, LongFunction<RandomSimulation.Summary> run) {
     new SeedRunner(run)
         .runSeeds(
