@@ -123,7 +123,7 @@ final class ElementMigration {
     FlowNode parentNode = element.getParent().getNode();
     // A compensation handler runs inside its throw event, and not inside its flow scope.
     boolean isKept =
-        parentNode instanceof ThrowEvent && sourceNode instanceof Activity
+        (parentNode instanceof ThrowEvent && sourceNode instanceof Activity)
             ? ((Activity) targetNode).isForCompensation()
             : mapping.mapActiveNode(parentNode).equals(targetNode.getFlowScope());
     if (!isKept) {
