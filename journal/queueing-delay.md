@@ -56,7 +56,7 @@ A tolerance below the maximum and a maximum over the last 3 s both failed too; a
 | A step from scale 1 to 3 | 65,117; release 0.3.0 56,880 and 54,211 | p99 2,224 ms; release 0.3.0 127 and 428 ms |
 
 The last row is a regression, whose cause was not traced. Probably the demand, 1.4 times the capacity and slowed by the sockets, stayed below 1.25 times the peak rate, which had risen with it, and so counted as a slowdown.
-`OverloadTest.aSurgeToLittleAboveTheCapacityIsRefusedBeforeASlowdownWouldBe` shows that in virtual time, and is expected to fail. Comparing the demand with the rate from before the backlog should fix it.
+`OverloadTest.aSurgeToLittleAboveTheCapacityIsRefusedBeforeASlowdownWouldBe` shows that in virtual time, and was expected to fail. Comparing the demand with the rate from before the backlog should fix it.
 
 ## What remains
 
@@ -78,7 +78,7 @@ Demand is now compared with an *established* rate, which follows the peak upward
 
 Two more causes of late refusals were found on the way:
 
-- An overload that ended for a moment began again as a slowdown, with a new backlog of 3 s, because the peak was still that from before the loss. An overload now sets the peak to the rate that it shows.
+- An overload that ended for a moment began again as a slowdown, with a new backlog of 3 s, if the peak from before the loss had been well above the demand. An overload now sets the peak to the rate that it shows.
 - At half the capacity, the backlog of `max-slowdown` takes 3 s to serve, and calls were refused after 2 s. I raised that to 3.5 s, which passed in virtual time and **lost on real nodes**:
   in `lose-cpu`, partitions lose unequal shares, and the refusals' p99 was 3.7 s. A backlog is now served completely if that takes at most 6 s, and is otherwise dropped after 2 s as before. In return, a partition can refuse all new calls for those 6 s.
 

@@ -25,9 +25,10 @@ class CapacityLossTest extends OfferedLoadTestBase {
   /** Clients that back off end an overload for a moment. The capacity is still the same then. */
   @Test
   void anExcessThatReturnsAfterALossOfCapacityIsNoNewSlowdown() {
-    fixture.serviceNanos = 1_000_000_000 / 5_000;
-    offerLoad(4, 4_000);
-    fixture.slowDown(60_000, 2.5);
+    fixture.serviceNanos = 1_000_000_000 / 10_000;
+    offerLoad(9, 4_000);
+    offerLoad(4, 500);
+    fixture.slowDown(60_000, 5);
     offerLoad(4, 10_000);
     offerLoad(1, 2_000);
     counts.clear();
