@@ -140,7 +140,10 @@ public final class LoadRun implements AutoCloseable {
             .formatted(createdCount, createdCount * 1e9 / (System.nanoTime() - startNanos)));
     progress.accept("connecting %,d workers".formatted(settings.workerCount()));
     CompletableFuture<?> served = workers.startWorkers();
-    if (!waitUntil(() -> served.isDone() || hasViolations(), settings.progressTimeout())) {
+    // A first poll that is still within its own timeout is no lack of progress.
+    Duration timeout =
+        settings.progressTimeout().plus(settings.options().retryPolicy().attemptTimeout());
+    if (!waitUntil(() -> served.isDone() || hasViolations(), timeout)) {
       throw new IOException(
           "not all %d workers were served; check the cluster's status and the open file limit"
               .formatted(settings.workerCount()));
