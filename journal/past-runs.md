@@ -371,3 +371,30 @@ the partitions, unless zones separate their replicas.
 
 Three runs of `bin/measure bench --scale 1,3 --population 200000 --warm-up 20s --duration 15s --verify-sample 5000` took 238, 214 and 271 µs per message at scale 1, with a p99 of 58, 62 and 69 ms, and served
 57,357, 60,071 and 54,168 messages/s at scale 3. [Its kills](failover-benchmark.md) stalled for 425 ms in the median and 746 ms at worst, before the generator's [last correction](failover-chain.md#changes).
+
+## Release 0.2.0 on 48 machines
+
+These figures are of release 0.2.0 in development, on VMs of 4 vCPUs and 16 GiB on shared hosts. The round trip is 2.5 to 6 ms with a p99 of 9 to 21 ms, and an fsync takes 0.5 to 0.9 ms. A network tunnel, other software
+and steal time take about one vCPU of each VM. A request makes up to three round trips in series, so p99 is near 50 ms even at low load.
+Each generator, on its own machine, runs its share of the load:
+
+```sh
+tierflow bench --address NODES --state /dev/shm/state --shard NAME --population N --scale S --workers W --threads 6 --duration 5m --json
+```
+
+48 nodes with 64 partitions held 200 million instances at scale 1. One VM had been lost, a fault came every 14 s, and a node was away for 3 to 5 s. Times are the median / the worst, in ms.
+
+| Fault | Stall | After the return | Failed gateway's clients | Refusals; errors |
+| --- | --- | --- | --- | --- |
+| 20 SIGKILLs | 395 / 14,750 | 369 / 9,259 | 213 / 14,947 | 6,118; 1,607 |
+| 20 SIGTERMs | 282 / 712 | 173 / 425 | At most 122 | 0; 0 |
+| 20 SIGSTOPs | 688 / 846 | 218 / 405 | 1,165 / 1,304 | 0; 0 |
+
+Three of the 20 kills hit a node that shared a partition with the lost VM, which left it without a majority until the restart. Without those and the three kills
+that followed them, the stall was 357 / 567 ms. A node was ready 25 s after its start.
+
+| Load | Result |
+| --- | --- |
+| Scale 1, during those faults | Publish p50 / p99 of 20 / 80 ms; 1,920 µs of CPU per message |
+| 180,000 messages/s on 47 nodes, for 5 minutes | 66 / 521 ms; 423 µs; 0.1% refused |
+| A resize from 16 to 64 partitions, with 20 million live at scale 1 | 269 s. Publish p99.9 at most 126 ms, the worst 535 ms, no refusal |
