@@ -35,3 +35,28 @@ That saves a "finished" record in every slot.
 
 The walk reads the key records, which every root and called process has, and then each instance by a point read. A scan of the mailboxes would be sequential, but a called instance has no position in it,
 and the batch would depend on the layout of the hottest record. A resolution scans the incident records instead, so it does not depend on the population.
+
+A probe looks for the next slot that has records. With a fixed 256 slots per probe, a batch that was suspended again and again never ended in one simulator seed, because a slot without items keeps no progress.
+A probe now covers 128 to 2,048 slots.
+
+## Pacing
+
+`BatchPacer` gives all batches of a partition a number of transactions per tick. A fixed rate would be wrong for every machine but one, so the number follows the delay of the node's requests.
+
+Each row is one run of `bin/measure-batches`: about 1 million items, three nodes of 4 cores on one machine, 16 partitions, and 15,000 messages a second on another population.
+
+| Pacer | Other population | Migrate/s | Modify/s | Resolve/s | Cancel/s | Dry run/s | p99 of publications per 10 s window, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| First, which backed off later | 5 million | 23,100 | 27,200 | 32,100 | 14,800 | 29,200 | Not recorded: the run timed out |
+| First | 1.5 million | 23,400 | 21,400 | 22,800 | 15,500 | 75,600 | 144 to 1,326; 84 to 407 before the first batch |
+| Present: backs off at 30 ms | 0.5 million | 9,300 | 8,300 | Outlasted the run | Not reached | Not run | 75 to 1,086; 27 to 198 before the first batch |
+
+No run had a disk of its own. The first two ran side by side on one 32-core AMD EPYC. The third had 16 cores of a machine that was running test suites: a bare `fdatasync` beside it had a p99 of 62 ms and a maximum of 203 ms, and it saw two elections.
+The two runs with a report had no refusal, and no violation in 546,000 and 845,000 verified messages.
+
+**Open.** The present pacer cannot tell a slow disk from its own load, so the third row may understate it. The cause of the windows near 1 s is unknown. Repeat the run on an idle machine before changing a constant.
+
+## Check on real processes
+
+Seventeen batches, one after the other, each moved the token of 10,000 instances back over a task that increments a variable. Meanwhile two partition leaders and two control leaders were killed,
+and the cluster was resized from 3 to 6 to 2 partitions. Every batch reported 10,000 items, and every variable ended at 17. This was one run by hand; `RepairSimulationTest` makes the same check in every build.
