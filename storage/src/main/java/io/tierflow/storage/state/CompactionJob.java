@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,14 +98,10 @@ record CompactionJob(
   }
 
   private void admitBytes(long byteCount) throws IOException {
-    RateLimiter limiter = database.options().compactionLimiter;
-    for (long remainingBytes = byteCount; remainingBytes > 0; ) {
-      if (isStoreClosed.getAsBoolean() || database.abortsCompactions().get()) {
-        throw new InterruptedIOException("The merge was aborted");
-      }
-      long grantedBytes = Math.min(remainingBytes, limiter.getSingleBurstBytes());
-      limiter.request(grantedBytes);
-      remainingBytes -= grantedBytes;
+    if (isStoreClosed.getAsBoolean() || database.abortsCompactions().get()) {
+      throw new InterruptedIOException("The merge was aborted");
     }
+    RocksOptions options = database.options();
+    options.mergeLimiter.admitBytes(byteCount, options.compactionLimiter.getBytesPerSecond());
   }
 }

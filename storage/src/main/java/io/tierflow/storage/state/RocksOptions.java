@@ -33,6 +33,7 @@ final class RocksOptions implements AutoCloseable {
   private final Cache cache;
 
   final RateLimiter compactionLimiter;
+  final MergeLimiter mergeLimiter = new MergeLimiter();
   final long writeBufferBytes;
   final long minFreeDiskBytes;
   final int compactionThreadCount;

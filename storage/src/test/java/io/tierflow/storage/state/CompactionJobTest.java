@@ -24,6 +24,7 @@ import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.StoreImport;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.storage.state.compaction.Compaction;
+import io.tierflow.storage.state.compaction.CompactionPacer;
 import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
@@ -141,6 +142,20 @@ class CompactionJobTest {
     assertThat(damages).isNotEmpty();
     assertThat(getFiles(store)).isEqualTo(files);
     assertThat(directory).isDirectoryNotContaining("glob:**/merge-*");
+  }
+
+  /** It reads and writes 20 MB each. A slow machine can only take longer. */
+  @Test
+  void mergeIsNoFasterThanTheRateLimit() {
+    putRecords(store, range(0, 200), 0, 100_000);
+    store.flush();
+    Compaction compaction = new Compaction(getFiles(store), LAST_LEVEL, 16 << 20, 0);
+    long startNanos = System.nanoTime();
+
+    assertThat(getTables(store).compactFiles(compaction)).isTrue();
+
+    assertThat((System.nanoTime() - startNanos) / 1e9)
+        .isGreaterThan(38e6 / CompactionPacer.URGENT_BYTES_PER_SECOND);
   }
 
   @Test
