@@ -134,6 +134,7 @@ A node of another zone was killed and started 65 s later. After 145 s the zone r
 
 The second column has the ratios of the target on an eighth of the nodes: 6 nodes, 8 partitions, 12,500 messages/s, 750 workers and 47.8 million live, which is 23.9 million per node. Its build is `69af8205`, without the index. The state needed more than the 24 GB disks, so
 up to 7 GB of tables were on a second volume, and `min-free-disk` was 512 MiB. Its restart came after 50 s, and the return after 90 s.
+That build and `f5c5b654` had a defect that merged tables without the rate limit, which may have added to their tails.
 
 | | Target | 48 nodes | 6 nodes |
 | --- | --- | --- | --- |
