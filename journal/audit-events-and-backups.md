@@ -48,4 +48,8 @@ Scripts drove real processes through REST and the command line, and compared the
 | Kafka and PostgreSQL against the audit's export, while both and their commands were killed | 776,793 events of 13,269 instances were equal |
 | Versions and bindings against a model, across deletions, kills, a wipe, resizes and two restores | 3,527 selections were right |
 | Racing assignments through task listeners, under kills, pauses and resizes | 1,857 answers matched their listeners |
+| Overwrites, cancellations and messages against a model, with 16 MiB of state memory, kills, wipes, resizes and backups | Equal in 10 rounds |
+| 1,000 competing instances in other slots; six batches over 1,200 instances; both under kills, pauses and resizes | Each message and each item applied once |
+| The audit's clients on both clusters during two planned switches, each with a kill | No loss or wrong answer in 6,348 messages. The machine was overloaded, so the rate was low |
+| A primary with a lease that loses the store, and two racing promotions | It stopped after 28 s, and one standby won. The replaced primary still answered searches |
 | Roles, expiry, key rotation and a provider's outage on three nodes; compression, small windows, cancellations and paused streams with grpc-js | As documented |

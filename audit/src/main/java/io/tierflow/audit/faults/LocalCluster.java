@@ -3,6 +3,7 @@ package io.tierflow.audit.faults;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.audit.history.HistoryFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -71,7 +72,7 @@ public final class LocalCluster implements AutoCloseable {
       Files.write(getNodeFile(nodeId, "hosts"), hostLines);
     }
     // SIGTERM for the audit must not leave nodes behind.
-    Runtime.getRuntime().addShutdownHook(new Thread(this::killDescendants));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::removeProcessesAndTokens));
   }
 
   public List<String> getAddresses() {
@@ -349,16 +350,20 @@ public final class LocalCluster implements AutoCloseable {
     return ProcessBuilder.Redirect.appendTo(file.toFile());
   }
 
-  private void killDescendants() {
+  private void removeProcessesAndTokens() {
     List<ProcessHandle> descendants = ProcessHandle.current().descendants().toList();
     descendants.forEach(ProcessHandle::destroyForcibly);
     descendants.forEach(process -> process.onExit().join());
+    try {
+      createCommand("rm", "-rf", tokenDirectory).start().onExit().join();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
   public void close() throws IOException {
-    killDescendants();
+    removeProcessesAndTokens();
     links.close();
-    createCommand("rm", "-r", tokenDirectory).start().onExit().join();
   }
 }
