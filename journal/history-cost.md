@@ -80,6 +80,12 @@ The effect that the probe above could not show is real. A C program wrote and sy
 The disk was not quiet: with the program idle, the probe also waited about 110 ms, while an `IndexBenchmark` with the old setting ran. At scale 1 the index filled 128 MiB every 3 to 6 s, so
 the disk stalled for 2 to 3% of the time, which is enough to set a p99. A checkpoint now follows every 8 MiB. That costs about 1.5 us per message with a small population, whose pages were written once for many commits.
 
+## On against off
+
+Three nodes of 3 cores at scale 1 with 200,000 live, alternating on a busy machine, windows of 25 s, before the two changes above: 149, 145 and 142 us per message at `instances`, and 126, 144 and 128 with the history off.
+That is **+13% in the median, so the target of 10% is missed**, with runs that overlap. The index's thread took 6.7 to 7.3 us, the frames of events on the loops 3.4, and the replicas about 1.5.
+One run each of the old and the new settings gave 6.3 and 7.7 us for that thread: at this population, the short checkpoints cost more than the waiting gains. Their effect on p99 could not be measured on that disk.
+
 ## What would come next
 
 Creating and ending an instance dirties about 14 pages, which is most of what remains, and the reason for 23 KB of writes per instance in an initial load. A key has its slot in the high bits, so each table and index has 16,384 insertion points.

@@ -50,11 +50,16 @@ searches an array of key prefixes for the file. The write buffers lost an object
 I had expected 3.5 us from the lookups, and got 1.3. Of the 14 us, 5 are in the kernel, where the descriptor, the inode, the page tree and the page each miss; the rest is about ten further misses of 300 ns each.
 Only a lookup of many keys at once could overlap those, and at scale 1 a partition's batch has about three.
 
+## The state writer
+
+It now touches an entry's cache lines before it parses them, guesses the records of 32 mutations without a branch, and finds index heads in arrays instead of a hash map.
+Three nodes of 3 cores at scale 1 with 200,000 live, alternating on a busy machine: 8.7 and 8.7 us per message became 8.0, 7.7 and 7.7. A third run of the old code was overloaded by another process.
+
 ## Not adopted
 
 | Idea | Evidence |
 | --- | --- |
-| Overwrite obsolete table files instead of creating new ones | A C program wrote 0.14 ns per byte instead of 0.33 to 0.35, plus 0.06 for the deletion: about 2.5 us per message. But exports and RocksDB's readers hold links to such files, and the spare ones would need a place in the disk budget |
+| Overwrite obsolete table files instead of creating new ones | A C program wrote 0.14 ns per byte instead of 0.33 to 0.35, plus 0.06 for the deletion: about 2.5 us per message. But exports and RocksDB's readers hold links to such files, and the spare ones would have to count in the disk budget |
 | Writes of 2 MiB, for larger pages in the cache | 1.09 ns per byte instead of 0.35 |
 | Drop a deletion in the flush if no filter has its key | By estimate, probing 12 filters costs 0.6 us per message, and the deletion's flush and merges now cost 0.4 |
 | A size amplification of 100% | By calculation 1.7 KB instead of 2.3 KB per message, or 1 us per replica, for 40% more disk and page cache |

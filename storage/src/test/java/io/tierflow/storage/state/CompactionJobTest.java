@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test chooses every compaction: the scheduler sees no free space, and so starts none. */
 class CompactionJobTest {
-  private static final StateSettings SETTINGS = new StateSettings(64 << 20, 1, 0);
+  private static final StateSettings SETTINGS = new StateSettings(256 << 20, 1, 0);
   private static final List<KeyRange> ALL_KEYS =
       List.of(new KeyRange(ByteString.EMPTY, ByteString.copyFrom("\u00ff".repeat(20), ISO_8859_1)));
 
@@ -147,6 +147,9 @@ class CompactionJobTest {
   /** It reads and writes 20 MB each. A slow machine can only take longer. */
   @Test
   void mergeIsNoFasterThanTheRateLimit() {
+    // A full disk would raise the limit.
+    storage.close();
+    openStorage(1L << 33);
     putRecords(store, range(0, 200), 0, 100_000);
     store.flush();
     Compaction compaction = new Compaction(getFiles(store), LAST_LEVEL, 16 << 20, 0);
@@ -155,7 +158,7 @@ class CompactionJobTest {
     assertThat(getTables(store).compactFiles(compaction)).isTrue();
 
     assertThat((System.nanoTime() - startNanos) / 1e9)
-        .isGreaterThan(38e6 / CompactionPacer.URGENT_BYTES_PER_SECOND);
+        .isGreaterThan(38e6 / CompactionPacer.MIN_BYTES_PER_SECOND);
   }
 
   @Test
@@ -169,10 +172,14 @@ class CompactionJobTest {
   }
 
   private void openStorage() {
+    openStorage(0);
+  }
+
+  private void openStorage(long usableBytes) {
     storage =
         new RocksStateStorage(
             DatabaseOpener.openDatabase(directory, new RocksOptions(SETTINGS, true)),
-            new Volume(() -> 0, 1L << 30));
+            new Volume(() -> usableBytes, 1L << 34));
     store = storage.openStore(1);
   }
 
