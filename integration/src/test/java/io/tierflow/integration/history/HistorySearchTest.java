@@ -78,7 +78,12 @@ class HistorySearchTest extends ClusterTest {
         assertThat(client.newProcessDefinitionElementStatisticsRequest(definitionKey).execute())
             .map(count -> tuple(count.getElementId(), count.getActive()))
             .containsExactly(tuple("customs", 3L), tuple("delivered", 2L)));
-    assertThat(client.newProcessDefinitionInstanceStatisticsRequest().execute().items())
+    assertThat(
+            client
+                .newProcessDefinitionInstanceStatisticsRequest()
+                .page(page -> page.limit(1000))
+                .execute()
+                .items())
         .map(count ->
             tuple(count.getProcessDefinitionId(), count.getActiveInstancesWithoutIncidentCount()))
         .contains(tuple(processId, 5L));
