@@ -128,8 +128,8 @@ groups:
         annotations:
           summary: The last backup has failed. Run 'tierflow backup status'
       - alert: TierflowIndexBehind
-        # The series is 0 while the index refuses searches.
-        expr: timestamp(tierflow_index_complete_timestamp_seconds) - tierflow_index_complete_timestamp_seconds > 120
+        # The series is 0 while the index refuses searches, and -1 on other nodes.
+        expr: timestamp(tierflow_index_complete_timestamp_seconds) - (tierflow_index_complete_timestamp_seconds >= 0) > 120
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -85,6 +85,7 @@ class ConsoleTest {
           page.waitForText("#instances", "requires the role");
         } else {
           page.refreshUntilText("#counts", "work");
+          page.refreshUntilText("#instances", "1 instance");
           page.clickText("#instances td", "");
           page.waitForText("#elements", "work");
           page.waitForText("#summary", "INCIDENT");

@@ -13,7 +13,10 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The meters that only the node of the index has. Confined to the monitoring thread. */
+/**
+ * The meters of the index. Other nodes have only its time, as -1. Confined to the monitoring
+ * thread.
+ */
 final class IndexMetrics {
   private static final int MAX_PROCESS_COUNT = 100;
 
@@ -37,7 +40,10 @@ final class IndexMetrics {
     }
     setProcessRows("instances.active", summary, IndexSummary.ProcessCounts::activeCount);
     setProcessRows("instances.with.incident", summary, IndexSummary.ProcessCounts::incidentCount);
-    setRow("index.complete.timestamp.seconds", current != null, summary.completeMillis() / 1e3);
+    setRow(
+        "index.complete.timestamp.seconds",
+        true,
+        current == null ? -1 : summary.completeMillis() / 1e3);
     setRow("index.used.bytes", current != null, (double) summary.usedBytes());
   }
 
