@@ -338,18 +338,24 @@ public final class FaultInjector {
 
   /** The background delays end last, because they can keep a node degraded for good. */
   private ClusterStatus waitUntilHealthy() throws IOException, InterruptedException {
-    ClusterStatus status = waitUntil(candidate -> candidate.omitDegradedNodes().isHealthy());
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    ClusterStatus status =
+        waitUntil(candidate -> candidate.omitDegradedNodes().isHealthy(), deadlineNanos);
     if (status.isHealthy()) {
       return status;
     }
     cluster.getLinks().healLinks();
-    return waitUntil(ClusterStatus::isHealthy);
+    return waitUntil(ClusterStatus::isHealthy, deadlineNanos);
+  }
+
+  private ClusterStatus waitUntil(Predicate<ClusterStatus> condition)
+      throws IOException, InterruptedException {
+    return waitUntil(condition, System.nanoTime() + RECOVERY_TIMEOUT.toNanos());
   }
 
   /** Waits until the status of every node in turn meets the condition. */
-  private ClusterStatus waitUntil(Predicate<ClusterStatus> condition)
+  private ClusterStatus waitUntil(Predicate<ClusterStatus> condition, long deadlineNanos)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
     int healthyCount = 0;
     while (true) {
       Thread.sleep(400);
