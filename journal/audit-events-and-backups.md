@@ -18,6 +18,20 @@ The audit compared clients' calls only with jobs and reads. Exports, the index, 
 
 Two first failures were the checker's: a thrown error also ends a job, and the concurrent repeat of a read can be answered after its instance has ended.
 
+## Runs
+
+All shared their cores with other work, at load averages of 20 to 115. None had a loss or a wrong answer.
+
+| Nodes | Minutes | Faults and additions | Longest time for which a key was unusable |
+| --- | --- | --- | --- |
+| 3 | 3 | Kills, pauses, cuts, old and empty disks | 2.5 s |
+| 5 | 6 | Takeovers, two kills, a reboot, clock steps | 3.0 s |
+| 3 | 7 | Random ones; 150 MB of further state, Kafka and PostgreSQL | 11.1 s |
+| 5 | 6 | Overlapping outages, takeovers with old disks, repairs | 5.5 s |
+| 3 | 5 | Random ones; restores from the log archive | **18.1 s** |
+| 3 | 7 | Random ones; 16 MiB of state memory | **16.6 s** |
+| 3 | 10 | Random ones | 13.6 s |
+
 ## The progress limit on a loaded machine
 
 The limit of 15 s had failed in two of four runs. A run with only restarts of all nodes, on three cores that the nodes shared with the recorder, failed 652 of 7,564 checks, with up to 49 s.
@@ -30,7 +44,7 @@ The CPU time of each thread was sampled every 2 s.
 | Later | `RESOURCE_EXHAUSTED` within 20 to 200 ms | JIT compilers 0.9 to 1.2, event loops 1.0 to 1.5, the warm-up 0.3 |
 
 No core was idle, and no node waited for another. The compilers took a third of the CPU throughout, because the next restart came after 35 to 40 s. The load is open, so the open cases grew from 450 to over 4,000, and their retries
-exceeded what the cold nodes could serve. `status` shows no problem during an overload, so the next fault did not wait for its end. The limit therefore measures spare CPU, and the refusals are the documented ones.
+exceeded what the cold nodes could serve. `status` shows no problem during an overload, so the next fault did not wait for its end. The refusals are the documented ones, and a lack of CPU is the likely cause. No run on an idle machine has confirmed that.
 
 A fifth of the load still failed, with 25 s, but other processes used the same cores in that run, so it neither confirms nor refutes this. A violation now lists the time by answer, and the progress lines have the load average.
 
@@ -42,7 +56,7 @@ Scripts drove real processes through REST and the command line, and compared the
 
 | Comparison | Result |
 | --- | --- |
-| The engine against the index, PostgreSQL and JSON Lines, for random calls, repairs and listeners on a model with most elements, across kills, resizes, gaps, index moves and restores | A scope stayed interrupted after a modification. Otherwise equal |
+| The engine against the index, PostgreSQL and JSON Lines, for random calls, repairs and listeners on a model with most elements, across kills, resizes, gaps, index moves and restores | A scope stayed interrupted after a modification. In two runs, polls with leases of 1.5 s missed 11 and 6 jobs that the index listed as open; the overloaded machine is the likely cause, which was not confirmed |
 | Odd text and dates through searches | Element types had the wrong spelling, and a search by a variable depended on its JSON escapes |
 | An export to a file that fills | The next run's first event joined the partial line |
 | Kafka and PostgreSQL against the audit's export, while both and their commands were killed | 776,793 events of 13,269 instances were equal |
