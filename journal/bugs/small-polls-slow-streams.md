@@ -20,4 +20,4 @@ My first guesses were the new overload detector and the idle job queue. Undoing 
 Letting the polls win instead would stop the streams of a fleet of small stock workers, most of which then pause their polls for up to a minute. That fleet is the case that occurs without a mistake in the names, so the rule stays.
 
 **Tests.** Seed 6 was first kept as an expected failure, which any change of timing could end, while another seed could begin to fail. The random workload had demanded a throughput that `docs/workers.md` excludes for workers of different kinds with one name.
-Its workers now share their name only until the test waits for progress, with the same seeds and limits. `StreamingWorkerSimulationTest.smallPollerSharesABacklogWithAStreamOfItsName` is the expected failure, and passes with another name.
+Its polls for 1 or 2 jobs now have another name once the test waits for progress, with the same seeds and limits. I first renamed all polls, and a review found that wider than its reason. `StreamingWorkerSimulationTest.smallPollerSharesABacklogWithAStreamOfItsName` is the expected failure, and passes with another name.

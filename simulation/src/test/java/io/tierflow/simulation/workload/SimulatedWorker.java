@@ -152,6 +152,7 @@ final class SimulatedWorker {
     private final RunningNode node;
     private @Nullable JobHandle handle;
     private boolean closed;
+    private boolean hasSmallPoll;
 
     Connection(RunningNode node) {
       this.node = node;
@@ -160,11 +161,13 @@ final class SimulatedWorker {
     void requestJobs() {
       if (!closed) {
         GatewayCore gateway = node.core().getGateway();
-        handle =
-            streaming
-                ? gateway.openJobStream(selection, this)
-                : gateway.pollJobs(
-                    selection, random.nextInt(1, 5), random.nextInt(8) == 0 ? -1 : 2_000, this);
+        if (streaming) {
+          handle = gateway.openJobStream(selection, this);
+        } else {
+          int maxJobs = random.nextInt(1, 5);
+          hasSmallPoll = maxJobs <= 2;
+          handle = gateway.pollJobs(selection, maxJobs, random.nextInt(8) == 0 ? -1 : 2_000, this);
+        }
       }
     }
 
@@ -175,11 +178,11 @@ final class SimulatedWorker {
 
     /**
      * All workers share one name, which exercises the rules for a worker that streams and polls.
-     * Those rules promise throughput only to workers of different kinds with different names.
+     * Those rules promise no throughput to polls for 1 or 2 jobs beside a stream of their name.
      */
     @Override
     public String getWorkerName() {
-      return !streaming && workload.isProgressRequired() ? "poller" : "";
+      return hasSmallPoll && workload.isProgressRequired() ? "poller" : "";
     }
 
     @Override
