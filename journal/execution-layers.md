@@ -20,3 +20,9 @@ Changing the types alone would have left one cycle. Three classes had two jobs e
 - `Execution` was the context and also started later transactions. `TransactionExecutor` does that, and a part asks its own layer for an `ActionExecutor`.
 
 A class within a layer still reaches its peers through that layer's context, not through constructor arguments. `ModuleDependencyTest` fails on a cycle of more than 15 classes.
+
+## The classes that delay an input or an answer
+
+They were 15 in release 0.3.0, and still are: `SubscriptionBarrier`, `HeldInputs`, `HeldAnswers`, `HeldCalls`, `HeldJob`, `PendingStarts`, `PendingSignals`, `PendingCorrelations`, `StartLockTransitions`, `UnconfirmedConsumers`,
+`RequestGate`, `PublicationGate`, `SignalBarrier`, `TimerProgress` and `ResultWaiters`. Two merges were examined and not made. `ResultWaiters` could be a condition of `HeldAnswers`, but its 200,000 calls of any duration would then
+share the bound of the held publications, and could exhaust it. Moving `PublicationGate` into `RequestGate` would lower the count and remove no rule.

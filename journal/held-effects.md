@@ -126,7 +126,7 @@ because the old subscription's batch was already reserved; an undrained subscrip
 | After | 1.50 | 1.85 | 1.89 | 0.51 | 977 | 24,009 |
 
 The additional read and put mark a subscription as drained, once per shipment. The real price is latency: a message with another key is
-acknowledged after three commits instead of one.
+acknowledged after three commits instead of one. [Early answers](early-answers.md) later made that two.
 
 ## Not done
 

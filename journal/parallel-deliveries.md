@@ -23,7 +23,8 @@ takes whole batches causes none.
 
 ## Measurements
 
-In the engine's test cluster, 1,000 waits take under 50 round trips instead of 1,000.
+In the engine's test cluster, 1,000 waits take under 50 round trips instead of 1,000. On one node with 4 partitions and 4 cores of a busy machine, 20,000 instances whose timers were due at once had their messages
+after 16 s instead of 60, in one run each. That includes the timers, the opens and the worker's polls. No publication for another key failed, or took over 0.3 s.
 
 `ParallelDeliveryTest` compares 100 waits that take one to three messages each with the serial result, under loss, duplication, new terms and a small budget. 100 seeds passed, and all 12 of the suite fail if every trial passes.
 
