@@ -42,7 +42,15 @@ so a deposed leader can get the report for its successor's message, and would ha
 | An inherited permission starts the TTL | The message outlives its TTL | `early-answer-inherited-ttl` |
 | A delay withdraws the permission | A later failover shortens the TTL | `early-answer-withdrawal` |
 
+## Measurements
+
+`EarlyAnswerTest.answerNeedsNoThirdCommit` shows the answer without C3. **The gain in p99 has not been measured.** In the [runs on three nodes](leader-cost.md#second-pass), stalls of the shared machine decided p99 in ten of twelve runs.
+Without early answers it was 62 to 1,934 ms, and with them 357 to 1,997. In the two quiet runs, both without them, p99 was 62 ms for a publication and 54 to 55 for its job, which takes two commits. That difference is the likely gain, and far less than a third.
+
 ## Limits
+
+The inherited TTL is a narrower promise than before. If the channel's leader fails within 500 ms and the instance's partition then stays down for longer than the TTL, the `messageId` ends before the answer. The model exempts that case, and the guarantees state it.
+
 
 Only a message that finds no earlier unanswered one in its channel is answered early. A busy key in another slot still takes three commits, and is bounded by its round trips anyway.
 After a lost C3, a list shows the message as `DELIVERING` until the repeated report arrives.

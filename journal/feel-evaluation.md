@@ -47,6 +47,13 @@ The comparison with feel-engine, run once with 822,356 results, found one differ
 `string` is direct only for a stored number. Integer arithmetic lost its own path without intermediate JSON, which would have evaluated nested decimal
 operands an exponential number of times. The checksum expression above now takes 245 to 558 ns on a busy machine.
 
+### Contexts with a date
+
+Those two expressions are context literals, in which one entry with a date sent all entries to the interpreter: 60% of the engine's time in `rules`. `MixedContext` evaluates independent entries one by one.
+`ShipmentBenchmark 800 rules`, both versions at once on a busy machine, took 53 to 62 us and 37 KB per message instead of 70 to 83 us and 55 KB.
+
+The comparison with feel-engine found that entries are less independent than they look. A long number in one entry decides whether an inexact result in another is rounded, so an inexact entry now gives up. 50,000 random contexts then agreed.
+
 ### Long lists
 
 A multi-instance of 500 items that looked each up with `parcels[id = parcelId][1]` took over 9.5 s. The list had 22 KB, and direct nodes read lists only up to 8 KB. In the interpreter each lookup

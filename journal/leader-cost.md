@@ -126,6 +126,61 @@ Only `rules` has a large item: about 90 us in FEEL's interpreter, for expression
 Three nodes on 4 busy cores at 4,500 messages/s, where batches are small, allocated 65 and 60 KB per message in two profiles of 5 s. The index writer had 18 and 13 KB of that,
 and a quarter of the CPU time, mostly in SQLite. Between the two, it began to reuse its digest and to count ASCII text without a copy, which explains 2 KB.
 
+## Second pass
+
+The aim was twice the limit, so about half of the leader's time. **It fell by 10 to 15%, and its allocation by 19%.**
+
+Each row adds its change to the row above, on one base without other changes. `LeaderBenchmark` with history, the mean of the last 15 of 40 rounds in each of three runs, with all ten variants at once on 32 cores.
+Alone, the first row took about 21 us. The gap is the time between two messages of a shipment.
+
+| Change | Gap 8 s: us | Allocated | Log bytes | Gap 2,000 s: us | Allocated | Log bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 44.7, 47.8, 46.2 | 23,900 | 1,345 | 40.5, 42.8, 43.4 | 22,400 | 911 |
+| Attributes are serialized only if edited; runs of zeros take one byte | 47.5, 49.2, 43.7 | 23,600 | 1,317 | 39.2, 45.0, 44.4 | 21,600 | 879 |
+| [Early answers](early-answers.md); completion records are copied unparsed | 46.3, 50.3, 45.5 | 22,900 | 1,315 | 38.9, 41.7, 43.1 | 21,600 | 882 |
+| LZ4 only for kinds that shrink by an eighth | 40.1, 46.6, 44.1 | 22,100 | 1,412 | 38.4, 37.1, 38.0 | 21,000 | 925 |
+| One key and one response per publication, shared names, behaviors and constant timers built once, no table for an empty scope, no protobuf maps, exact record sizes | 40.4, 41.8, 42.0 | 19,300 | 1,412 | 33.1, 38.6, 35.8 | 18,100 | 925 |
+
+The first two changes gained no measurable time. Sampling LZ4 costs 5 to 7% more bytes. A store with 5 million instances spends about 9 ns per byte and 2.5 us per mutation on three replicas, so those bytes cost under 1 us.
+
+Three nodes of 4 cores at scale 1 with 200,000 instances, windows of 15 s, two clusters side by side on one disk. Rows 1 and 2 ran together, alternating with rows 3 and 5:
+
+| Row | us per message | Publication p99, ms |
+| --- | --- | --- |
+| 1 | 215, 191, 206 | 307, 62, 1,934 with refusals |
+| 2 | 207, 189, 191 | 295, 62, 700 |
+| 3 | 195, 222, 187 | 430, 721, 357 |
+| 5 | 188, 218, 176 | 504, 1,997 with refusals, 423 |
+
+Each pair that ran together differs by 2 to 7% in favour of the later row. The runs differ by more than that, and both clusters stalled together, so the latencies say nothing about the changes.
+
+### What stands in the way
+
+The profile is as flat as before. Shares of the leader's samples before this pass:
+
+| Stage | Share | Now |
+| --- | --- | --- |
+| Compression and decompression | 12% | 2% |
+| BPMN steps, of which FEEL is a quarter | 13% | Unchanged in structure |
+| Decoding; encoding | 9%; 9% | The same |
+| Bookkeeping after a transaction: outbox, holds, due indexes | 7% | The same |
+| Overlay lookups and eviction | 6% | The same |
+| Parsing protobuf: commands between slots, details | 3% | The same |
+
+No method of the engine has more than 3%, and no allocation site more than 600 bytes, apart from the record and the log entry. A message with the main key takes one transaction and about 11 KB. The other half of the cost is jobs, other slots and creations, each with code of its own.
+On 48 machines, where a loop runs two commands per wake-up, the same code took 230 us. So the time follows the amount of distinct code and objects, and no redesign of one stage can gain more than its share.
+
+### Designs that were not built
+
+| Design | Why |
+| --- | --- |
+| Expressions compiled against the stored variables | They are direct trees on raw JSON already, and take 3% |
+| Updating the encoded instance in place | A step changes the links of all four elements of a shipment. The most to gain is the 8% of the instance's coding, for a second implementation of elements |
+| Decoded state for hot keys | 95% of the messages go to a key that no recent one used |
+| Reused transaction objects | They are about 6% of the allocation. Old objects that point to young ones cost G1 a card each. Not measured |
+| A tail of two messages instead of four | By count it saves 240 bytes and adds 0.6 mutations: 2.2 us against 1.5 |
+| Changes instead of whole values in the log | Each follower would read the old value, at about 7 us, and the log archive needs blind writes |
+
 ## Found on the way
 
 - The gateway kept its workers' 64 name bits as `Long` keys of a hash map, where they collide: 2.2 us per message with 2,000 workers.
