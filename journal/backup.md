@@ -82,7 +82,7 @@ with no failed call in 48,000, but the failure named no cause, because no call h
 ## Cost without a backup
 
 A few field reads per partition and tick, and one per call in the gateway. The header and the metadata get no byte until the first backup, and an idle cluster writes no further entry (`CheckpointTest`).
-The latency during a backup is not measured, and the restore only on [three shared cores](../docs/backup.md#speed), where compilers took 7 of one node's first 24 s of CPU time.
+The restore was first measured on three shared cores, at 2.5 million instances a minute, where compilers took 7 of one node's first 24 s of CPU time.
 
 ## For the log archive and the standby
 
@@ -93,3 +93,25 @@ These were the notes before [the archive](log-archive.md) and [the standby](stan
 - A cut can no longer be replaced then, so a partition must store its end before it retires, and deployments must be stored as they commit.
 - `RestorePlan` takes a slot from one partition for the whole log. That holds for any single cut, so a restore to a point in time needs only another manifest. A standby must follow slots between partitions.
 - A standby is a restore that stays in `LOADING`, and `SlotLoader`'s position is what it would commit.
+
+## At 5 million instances
+
+[The figures](../docs/backup.md#speed) are from 13 minutes on 16 cores of a machine whose other cores and only disk were shared, so there was no second attempt.
+
+**The restore reaches 4.9 and 5.4 million instances a minute, against a target of 4 and an aim of 15.** The 2.5 of the first measurement was three nodes on three cores; one node on those cores restores 8 million a minute.
+A profile of one million was flat: per node 3.0 s in the state writer, 3.2 s on the loops, 2.2 s in flushes, 1.5 s on the archive's threads, and 3.8 s in the compilers. From that I expected 18 million a minute on 12 cores.
+
+| Limit for 3 x 4 cores | Instances a minute |
+| --- | --- |
+| CPU: 245 s for 5 million, on 12 cores | 14.7 million |
+| The one disk: 98% busy at 1.34 GB/s, which is about 3.6 bytes written per byte of each replica | 5.4 million |
+| A disk like that for each node | 16 million |
+
+The log, the flush and compactions each write the records, although they arrive sorted. Building table files from the objects and adding them on each replica would write them once, and skip the write buffer too.
+That needs a new kind of log entry, and was not built. The only change here moved the serialization of entries off the event loop; its gain was not measured alone.
+
+**The p99 during a backup misses its target of +25%:** 239 ms after a window of 73, and 80 after one of 45. The windows without a backup varied from 45 to 73 ms. The second backup cost about one core in all, as designed.
+It also wrote and synced its objects on the disk of all three logs, which a real location does not share. The windows with the archive (170 ms) and the standby (498 ms) followed bursts of writes to that disk:
+a backup at 200 MiB/s per node, and the standby's load. I suspect the disk in all three, and have not shown it. The next measurement needs a location on another device.
+
+**Without an archive,** `LeaderBenchmark 150 15` allocated 23,605 to 24,026 bytes per message before the archive's commit, and 23,743 to 24,091 after it, in three pairs. Its times, 37 to 55 and 45 to 72 µs, were noise on shared cores.

@@ -65,8 +65,10 @@ One hole remains, in a cluster that has already lost data: a log that is forked 
 
 ## Tests
 
-`RandomArchiveTest` replays every record over every backup into a plain store, and compares each point with copies of the source's stores. That costs no cluster, so one seed checks about 50 points and not one.
+`RandomArchiveTest` replays every record over every backup into a plain store, and compares each point with copies of the source's stores. That costs no cluster, so one seed checks all its points and not one.
 Its only other failure in the first 58 seeds was its own: it compared a promoted standby 10 ms late, after the standby had extended four leases.
+Seeds 59 to 400 found two faults of the product, [a standby's report](bugs/standby-progress-after-a-gap.md) and [times out of order](bugs/archive-times-out-of-order.md), and two more of the test:
+it took a record before a new base's cut for restorable, and its oracle had not yet seen an entry that was uploaded before it was applied. Seeds 401 to 600 then passed.
 
 The first removal of "owned before the entry" counted the slots that are owned after it, and survived four versions of its test. It was nearly right: the mutations that the source lost came again
 in the target's entry with the last chunk. The patch now drops only the source's.
