@@ -92,3 +92,17 @@ Those runs show no harm, and no more: their step was steep enough for the old ru
 `lose-cpu` at scale 1.8 on three nodes of 4 cores, beside builds that took further CPU, **still misses the target**: the refusals' median was 11 ms and their p99 3.4 s, in one run. Goodput was 26,000 to 47,000 of 54,000 a second,
 but the slowest partition served about a quarter of its demand, so its backlog was dropped. From the eighth second on, the longest refusal of a second was 0.1 to 0.6 s.
 A gateway cannot do better while it queues every slowdown for 3 s: those calls must be served late or refused late.
+
+## Clients that wait for their answers
+
+The established rate lags behind a rising one, so for about 2 s any first demand counts as new. `BackupCommandsTest` then had one of at most 16 concurrent calls refused by a cold node, on a busy machine.
+In a model of 32 clients that each wait for their answer, at 45 answers a second:
+
+| Rule | Runs of 2,000 that detect an overload |
+| --- | --- |
+| Before the established rate | 0 |
+| With it | 1,085 |
+| Each window of new demand must have more arrivals than answers | 38 |
+| **New demand must itself have added 0.2 s of work, after its first window** | 0 |
+
+`OverloadDetectorTest` has that model. The process test's failure was not traced, so this is its likely cause.

@@ -50,6 +50,12 @@ final class OverloadDetector {
   private int answerCount;
   private int newDemandWindowCount;
 
+  /**
+   * Arrivals less answers after the first window of new demand. Clients that wait for their answers
+   * add nothing to it, so they are no surge.
+   */
+  private long newDemandExcessCount;
+
   // Since the last window without a backlog.
   private int backlogWindowCount;
   private double backlogSeconds;
@@ -131,6 +137,8 @@ final class OverloadDetector {
             - Math.max(0, peakRate - establishedRate) * Math.exp(-seconds / ESTABLISHMENT_SECONDS);
     double knownRate = (hasRecentFailover ? 2 : NEW_DEMAND_FACTOR) * establishedRate;
     newDemandWindowCount = arrivalCount > knownRate * seconds ? newDemandWindowCount + 1 : 0;
+    newDemandExcessCount =
+        newDemandWindowCount > 1 ? newDemandExcessCount + arrivalCount - answerCount : 0;
     recordBacklog(backlogCount, seconds, nowNanos);
     windowStartNanos = nowNanos;
     arrivalCount = 0;
@@ -152,7 +160,8 @@ final class OverloadDetector {
     excessCount += arrivalCount - answerCount;
     backlogSeconds += Math.min(seconds, MAX_COUNTED_WINDOW_SECONDS);
     boolean isGraceOver =
-        newDemandWindowCount >= MIN_WINDOW_COUNT
+        (newDemandWindowCount >= MIN_WINDOW_COUNT
+                && newDemandExcessCount > peakRate * MAX_DELAY_SECONDS)
             || (backlogWindowCount >= MIN_WINDOW_COUNT && backlogSeconds >= maxSlowdownSeconds);
     if (isGraceOver && backlogCount > rate * MAX_DELAY_SECONDS && excessCount > maxExcessCount) {
       if (!isOverloaded(nowNanos)) {
