@@ -47,6 +47,10 @@ class LimitsTest extends ClusterTest {
   void yieldsBetweenCostlyExpressions() throws Exception {
     deployModel(
         startModel()
+            // Only this one is cheap enough for the event loop, so the metric must count it.
+            .scriptTask("onLoop")
+            .zeebeExpression("sum(for i in 1..500 return i)")
+            .zeebeResultVariable("smallSum")
             .scriptTask("sum")
             .zeebeExpression("sum(for i in 1..5000 return i)")
             .zeebeResultVariable("sum")
