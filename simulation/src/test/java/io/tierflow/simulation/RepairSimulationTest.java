@@ -16,7 +16,7 @@ class RepairSimulationTest {
   @Test
   void passesSeeds() {
     runSeeds(
-        "1-2",
+        "1-4",
         seed ->
             RandomSimulation.runSeed(
                 seed,
