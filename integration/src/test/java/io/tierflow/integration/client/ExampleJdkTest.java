@@ -53,7 +53,9 @@ class ExampleJdkTest {
               .findFirst();
     }
     assumeTrue(jdk.isPresent());
-    List<String> command = List.of("env", "-C", EXAMPLE.toString(), "mvn", "--version");
+    // If MAVEN_OPTS is exported, the Maven that runs this test has added its own options to it.
+    List<String> command =
+        List.of("env", "-u", "MAVEN_OPTS", "-C", EXAMPLE.toString(), "mvn", "--version");
 
     try (ChildProcess maven =
         ChildProcess.start(directory, Map.of("JAVA_HOME", jdk.get().toString()), command)) {
