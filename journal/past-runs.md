@@ -398,3 +398,37 @@ that followed them, the stall was 357 / 567 ms. A node was ready 25 s after its 
 | Scale 1, during those faults | Publish p50 / p99 of 20 / 80 ms; 1,920 µs of CPU per message |
 | 180,000 messages/s on 47 nodes, for 5 minutes | 66 / 521 ms; 423 µs; 0.1% refused |
 | A resize from 16 to 64 partitions, with 20 million live at scale 1 | 269 s. Publish p99.9 at most 126 ms, the worst 535 ms, no refusal |
+
+## Release 0.4.0 in development, on one machine
+
+### Capacity
+
+`bin/measure bench --scale 1,3 --population 200000 --warm-up 20s --duration 15s --verify-sample 5000`, with one run of 4a53ce9c between two of 0.3.0. No message expires in such a window.
+4a53ce9c records history by default, and 0.3.0 has none. Its figures here and for a kill are of 4a53ce9c, which still aligned its timers and had an earlier overload detector.
+
+| Measure | 4a53ce9c | 0.3.0 |
+| --- | --- | --- |
+| Scale 1: CPU per message of all three nodes, µs | 171 | 214, 226 |
+| Scale 1: median and p99 of a publication, ms | 14 and 54 | 17 and 61, 17 and 58 |
+| Scale 3, an overload: messages served per second | 65,117 | 56,880, 54,211 |
+| Scale 3: p99 of a refusal, ms | 2,224 | 127, 428 |
+
+### A leader's kill
+
+Both releases ran alternately under the same load generator, in three runs of three kills each. A run's first kill is usually its slowest.
+
+```sh
+bin/measure chaos --workers 2000 --threads 6 --verify-sample 3000 --scenario kill-leader --faults 3 --scale 0.66 --population 200000 --warm-up 20s
+```
+
+| Median / worst | 4a53ce9c | 0.3.0 |
+| --- | --- | --- |
+| Stall, ms | 187 / 273 | 447 / 724 |
+| Wait of the dead gateway's clients, ms | 230 / 341 | 413 / 711 |
+| Stall at that node's return, ms | 195 / 352 | 461 / 741 |
+| Until p99 is under 50 ms again, s | 0.15 / 0.3 | 8.3 / 9.6 |
+| Jobs that waited for their timeout, per kill | 3 / 8 | 9 / 12 |
+| Refusals per run | 0 / 1 | 0 / 1 |
+
+In six kills of a later build, with tracing and `--downtime 1s --fault-interval 4s`, the stall was 181 / 262 ms. The node led again after 16 to 18 s, and its return stalled requests for 179 to 395 ms.
+[The journal](failover-order.md) has those runs.

@@ -32,7 +32,7 @@ The price is about 700 lines, and a dependence on the text of the service's mess
 | Compaction per message and replica in each minute, us | 6.4, 5.8, 6.5, 7.5, 8.3, 9.4, 9.9 | 1.1, 1.3, 3.3, 7.5, 4.4, 3.4, 3.2 |
 | Mean | 7.7 | 3.5 |
 
-The second row is one run each, at 18,000 and 15,000 messages/s, and the later run had a fifth more state. It wrote 2.3 KB per message in merges, and 0.9 KB each in the log and the flushes. No merge was left to RocksDB.
+The second row is one run each, at 18,000 and 15,000 messages/s, and the later run had a fifth more state. The new merge then [had no rate limit](bugs/unpaced-merges.md), and so merged more often than it does now. It wrote 2.3 KB per message in merges, and 0.9 KB each in the log and the flushes. No merge was left to RocksDB.
 
 41% of what remains is the kernel zeroing new pages of the page cache. This VM returns free memory to its host, so each such page is also a fault there.
 
@@ -54,6 +54,28 @@ Only a lookup of many keys at once could overlap those, and at scale 1 a partiti
 
 It now touches an entry's cache lines before it parses them, guesses the records of 32 mutations without a branch, and finds index heads in arrays instead of a hash map.
 Three nodes of 3 cores at scale 1 with 200,000 live, alternating on a busy machine: 8.7 and 8.7 us per message became 8.0, 7.7 and 7.7. A third run of the old code was overloaded by another process.
+
+## Three nodes with 5 million instances
+
+Three nodes of 4 cores on one quiet machine, one run at scale 1, in us per message. [Performance](../docs/performance.md#capacity) has the command and the other loads. The limits are [the earlier estimates](leader-cost.md#roofline).
+
+| Threads | Before messages expire | While they expire | Limit |
+| --- | --- | --- | --- |
+| Loops, with the table reads | 139 | 142 | |
+| Index | 26 | 20 | |
+| Compaction | 12 | 12 | 8 |
+| Flush | 10 | 7 | 5 |
+| Scans | 1 | 11 | |
+| State writer | 7 | 7 | 3 |
+| Log writer | 7 | 6 | |
+| Collector | 5 | 6 | 1 |
+| **All** | **209** | **212** | |
+
+**The target of scale 2 is missed; not even scale 1 stayed within 50 ms.** The cluster served at most 50,000 messages/s, with 9 of its 12 cores busy. So it was waiting, and the likeliest cause is the one disk: it took 400 MB/s at scale 1
+and 500 to 670 above, where [800 had stopped it](bugs/unpaced-merges.md). The fsync times were not recorded, so that is an inference. The logs, flushes and merges explain about 300 MB/s at scale 1, and the index probably the rest, since
+it loads far slower than the 27,000 instances per second of the population. In the run without the rate limit, a window without compaction served all of scale 2, with a p99 of 512 ms.
+
+The next steps are a disk per node, a window after the index has caught up, and the scans of the expiry, which seek in every run through RocksDB. State larger than the page cache was not measured, nor the old merge on three nodes.
 
 ## Not adopted
 
