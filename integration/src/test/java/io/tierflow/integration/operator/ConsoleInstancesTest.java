@@ -50,12 +50,7 @@ class ConsoleInstancesTest {
                 .exitCode())
         .isZero();
     client = cluster.openClient(0);
-    TestCluster.waitUntil(
-        "the index answers",
-        () ->
-            TestCluster.runCommand("instance", "list", "--address=" + cluster.getAddressList())
-                    .exitCode()
-                == 0);
+    cluster.waitForIndex();
   }
 
   @BeforeEach

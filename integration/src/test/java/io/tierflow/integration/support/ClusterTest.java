@@ -93,6 +93,7 @@ public abstract class ClusterTest {
               .getRoot()
               .getStore(ExtensionContext.Namespace.GLOBAL)
               .put(SharedCluster.class, new SharedCluster(cluster));
+          cluster.waitForIndex();
         }
       };
 

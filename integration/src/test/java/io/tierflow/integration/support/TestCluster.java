@@ -104,6 +104,13 @@ public final class TestCluster implements AutoCloseable {
     return new CommandResult(exitCode, output.toString(), errorOutput.toString());
   }
 
+  /** Until a new cluster's index has loaded, searches fail and ended items are not found. */
+  public void waitForIndex() throws Exception {
+    waitUntil(
+        "the index answers",
+        () -> runCommand("instance", "list", "--address=" + getAddressList()).exitCode() == 0);
+  }
+
   public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.call()) {
