@@ -54,3 +54,8 @@ The inherited TTL is a narrower promise than before. If the channel's leader fai
 
 Only a message that finds no earlier unanswered one in its channel is answered early. A busy key in another slot still takes three commits, and is bounded by its round trips anyway.
 After a lost C3, a list shows the message as `DELIVERING` until the repeated report arrives.
+
+## Removed again
+
+The design gave up a part of the TTL promise for a gain that no run had shown, so the answer takes three commits again. 4cf1326c has the code, its tests and its rule removals.
+The figures of ae63526c include it. A channel with a held message keeps the key as a reserved field, which is 0.

@@ -29,7 +29,6 @@ import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.TransactionExecutor;
 import io.tierflow.engine.execution.job.LeaseShortening;
 import io.tierflow.engine.execution.message.CleanupRescheduler;
-import io.tierflow.engine.execution.message.EarlyAnswers;
 import io.tierflow.engine.execution.message.Signals;
 import io.tierflow.engine.execution.start.StartTimerTasks;
 import io.tierflow.engine.execution.start.StartTimers;
@@ -45,13 +44,11 @@ import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.BatchMessage;
-import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.DefinitionKeys;
 import io.tierflow.protocol.DeploymentReader;
-import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;
@@ -337,10 +334,6 @@ public final class WorkflowEngine implements Engine {
     dueIndexes.forEach(DueIndex::onTick);
     services.resultWaiters().onTick();
     services.holds().onTick();
-    services
-        .holds()
-        .getEarlyAnswerKeys()
-        .forEachDueKey(host.getMonotonicMillis(), this::withdrawEarlyAnswer);
     startTimerTasks.onTick();
     suspendedStarts.onTick();
     dateTimerRescheduler.onTick();
@@ -392,13 +385,6 @@ public final class WorkflowEngine implements Engine {
         new DueIndex.Settings(kind, 0, 1),
         (transaction, entries) ->
             executeAction(transaction, execution -> handler.accept(execution, entries.getFirst())));
-  }
-
-  private void withdrawEarlyAnswer(long messageKey, ChannelRef channel) {
-    host.submitTask(
-        Keys.getSlot(messageKey),
-        executor.createTask(
-            execution -> EarlyAnswers.withdrawPermission(execution, channel, messageKey)));
   }
 
   private void expireLease(Execution execution, KeyValue entry) {

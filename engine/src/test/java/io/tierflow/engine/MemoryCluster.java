@@ -503,17 +503,6 @@ final class MemoryCluster {
     }
 
     @Override
-    public void sendCommittedResponse(GatewayId gateway, Response response) {
-
-      sendResponse(gateway, response);
-    }
-
-    @Override
-    public void runAfterCommit(Runnable action) {
-      action.run();
-    }
-
-    @Override
     public void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source) {
       jobEventCommits.execute(() -> sendCommittedJobEvents(gateway, source.get()));
     }

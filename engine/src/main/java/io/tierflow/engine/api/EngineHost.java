@@ -122,12 +122,6 @@ public interface EngineHost {
 
   void sendResponse(GatewayId gateway, Response response);
 
-  /** Sends a response that states only committed facts, without waiting for the next commit. */
-  void sendCommittedResponse(GatewayId gateway, Response response);
-
-  /** Runs {@code action} once all transactions so far have committed, if the term lasts. */
-  void runAfterCommit(Runnable action);
-
   /** An effect whose content {@code source} decides when it is released. */
   void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source);
 

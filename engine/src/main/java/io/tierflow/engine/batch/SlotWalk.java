@@ -110,11 +110,7 @@ final class SlotWalk {
 
     @Override
     public void executeTransaction(Transaction transaction) {
-      WorkflowState state =
-          new WorkflowState(
-              transaction,
-              executor.services().definitions(),
-              executor.services().holds().getEarlyAnswerKeys());
+      WorkflowState state = new WorkflowState(transaction, executor.services().definitions());
       candidates.forEach(candidate -> candidate.prefetchInstance(transaction));
       List<Candidate> kept = new ArrayList<>();
       int count = 0;

@@ -88,11 +88,7 @@ public final class Execution implements MessageContext {
   Execution(TransactionExecutor executor, Transaction transaction, StepGuard stepGuard) {
     this.stepGuard = stepGuard;
     this.executor = executor;
-    this.state =
-        new WorkflowState(
-            transaction,
-            executor.services().definitions(),
-            executor.services().holds().getEarlyAnswerKeys());
+    this.state = new WorkflowState(transaction, executor.services().definitions());
     this.eventRecorder =
         new EventRecorder(state, executor.services().host(), UserTasks::restoreProperties);
     state.setVariableListener(eventRecorder);

@@ -59,13 +59,6 @@ final class HeldCalls {
         sendResponse(call, response);
       }
     }
-
-    /** Like {@link #answerCall}, for a response that depends only on committed state. */
-    void answerCommittedCall(Response response) {
-      if (endHold()) {
-        host.sendCommittedResponse(call.gateway(), call.addressResponse(response));
-      }
-    }
   }
 
   HeldCalls(EngineHost host) {

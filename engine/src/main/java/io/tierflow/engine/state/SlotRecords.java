@@ -11,7 +11,6 @@ import io.tierflow.engine.definition.Definitions;
 import io.tierflow.protocol.Slots;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's access to the records of its slot, with the budget for its work. */
@@ -19,11 +18,9 @@ public class SlotRecords {
   private final Transaction transaction;
   private final Definitions definitions;
   private final WorkBudget budget;
-  private final LongPredicate earlyAnswerKeys;
   private @Nullable Map<ByteString, ByteString> newRecords;
 
-  SlotRecords(Transaction transaction, DefinitionCache cache, LongPredicate earlyAnswerKeys) {
-    this.earlyAnswerKeys = earlyAnswerKeys;
+  SlotRecords(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
     this.budget =
         new WorkBudget(
@@ -55,11 +52,6 @@ public class SlotRecords {
 
   public boolean ownsCorrelationKey(String correlationKey) {
     return Slots.getSlotOfCorrelationKey(correlationKey) == transaction.getSlot();
-  }
-
-  /** Returns whether this leader has allowed the early answer to a message, and has not sent it. */
-  public boolean ownsEarlyAnswer(long messageKey) {
-    return earlyAnswerKeys.test(messageKey);
   }
 
   /** Returns the records to put after all others, under keys that have never been used. */

@@ -19,7 +19,6 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +31,8 @@ public final class WorkflowState extends SlotRecords {
 
   private @Nullable VariableListener variableListener;
 
-  public WorkflowState(
-      Transaction transaction, DefinitionCache cache, LongPredicate earlyAnswerKeys) {
-    super(transaction, cache, earlyAnswerKeys);
+  public WorkflowState(Transaction transaction, DefinitionCache cache) {
+    super(transaction, cache);
   }
 
   /** Applies to the instances that are loaded or created from now on. */

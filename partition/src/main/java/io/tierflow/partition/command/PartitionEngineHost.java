@@ -174,16 +174,6 @@ public final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
-  public void sendCommittedResponse(GatewayId gateway, Response response) {
-    state.pipeline.openCommittedEffects().addResponse(gateway, response);
-  }
-
-  @Override
-  public void runAfterCommit(Runnable action) {
-    state.runAfterCommit(action);
-  }
-
-  @Override
   public void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source) {
     state.pipeline.openEffects().addJobEventSource(gateway, source);
   }

@@ -50,7 +50,6 @@ public final class CommitPipeline {
   private long unappliedBytes;
   private PendingEntry entry = new PendingEntry();
   private EffectBatch effects = new EffectBatch();
-  private @Nullable EffectBatch committedEffects;
   private long lastCommitNanos;
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
   private @Nullable List<Mutation> recordedMutations;
@@ -83,15 +82,6 @@ public final class CommitPipeline {
   public EffectBatch openEffects() {
     environment.proposalTrigger.requestRun();
     return effects;
-  }
-
-  /** Returns effects that state only committed facts. They leave when the running tasks end. */
-  public EffectBatch openCommittedEffects() {
-    if (committedEffects == null) {
-      committedEffects = new EffectBatch();
-      environment.proposalTrigger.requestRun();
-    }
-    return committedEffects;
   }
 
   /** Reports {@code sample} with the effects of the next entry, if there are any. */
@@ -174,11 +164,6 @@ public final class CommitPipeline {
    * partition. See journal/movable-loops.md.
    */
   public void proposeBatch() {
-    EffectBatch committed = committedEffects;
-    if (committed != null) {
-      committedEffects = null;
-      releaseEffects(committed, environment.context.loop().getMonotonicNanos());
-    }
     if (unreleasedBatchCount == 0) {
       proposeWithoutDelay();
     } else if (holdTimer == null && hasPendingBatch()) {

@@ -43,9 +43,6 @@ public final class Correlator {
   /** The message that this transaction published. */
   private long publishedKey;
 
-  private @Nullable Channel publishedChannel;
-  private @Nullable BufferedMessage publishedMessage;
-
   /** The start events of that message, by process id. */
   private Map<String, StartSubscription> publishedStarts = Map.of();
 
@@ -80,8 +77,6 @@ public final class Correlator {
       message.setStartProcessIds(List.copyOf(publishedStarts.keySet()));
     }
     channel.getLog().appendMessage(publishedKey, message);
-    publishedChannel = channel;
-    publishedMessage = message;
     if (channel.isSignal()) {
       starts.forEach(
           start -> execution.getEventStarts().startOrDefer(start, channel, message, false));
@@ -264,11 +259,6 @@ public final class Correlator {
   public void resolveLiveMessages() {
     for (int index = 0; index < matchedChannels.size(); index++) {
       LiveMessages.resolveMessages(execution, matchedChannels.get(index));
-    }
-    if (publishedChannel != null
-        && publishedMessage != null
-        && LiveMessages.isLive(publishedChannel, publishedKey)) {
-      EarlyAnswers.allowEarlyAnswer(execution, publishedChannel, publishedMessage);
     }
   }
 

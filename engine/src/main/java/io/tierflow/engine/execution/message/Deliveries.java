@@ -231,9 +231,6 @@ final class Deliveries {
         && messages.get(appliedCount).getKey() <= lastAppliedKey) {
       DeliveredMessage message = messages.get(appliedCount++);
       consumeMessage(cursor, subscriber, message);
-      if (!isLocal(subscriber.getKey())) {
-        EarlyAnswers.onApplied(execution, channel, message.getKey());
-      }
     }
     if (delivery.getIsLive() && appliedCount == 0 && hasEnded && !channel.isSignal()) {
       group.setReturnedDelivery(true);

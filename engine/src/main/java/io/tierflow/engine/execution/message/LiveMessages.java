@@ -67,9 +67,6 @@ public final class LiveMessages {
     if (livePosition <= heldPosition) {
       return;
     }
-    if (channel.getEarlyAnswerKey() != 0) {
-      EarlyAnswers.withdrawPermission(execution, channel, channel.getEarlyAnswerKey());
-    }
     startTimeToLive(execution, log, heldPosition, livePosition);
     boolean isAnyLive = log.findMessage(livePosition) != null;
     channel.setFirstHeldPosition(isAnyLive ? livePosition : 0);

@@ -55,7 +55,6 @@ public final class Channel {
 
   private long firstHeldPosition;
   private long unconsumedPosition;
-  private long earlyAnswerKey;
 
   /** {@link #completeLoading} has run in this transaction. */
   private boolean isLoadingComplete;
@@ -74,7 +73,7 @@ public final class Channel {
     if (reader.getVersion() >= 4) {
       this.firstHeldPosition = reader.readLong();
       this.unconsumedPosition = reader.readLong();
-      this.earlyAnswerKey = reader.readKey();
+      var _ = reader.readKey(); // Reserved.
     } else {
       upgradeAttributes();
     }
@@ -128,19 +127,6 @@ public final class Channel {
 
   public void setFirstHeldPosition(long position) {
     firstHeldPosition = position;
-    earlyAnswerKey = 0;
-  }
-
-  /**
-   * Returns the key of the first held message if its publication may be answered before this record
-   * shows that, or else 0. See {@code EarlyAnswers}.
-   */
-  public long getEarlyAnswerKey() {
-    return earlyAnswerKey;
-  }
-
-  public void setEarlyAnswerKey(long messageKey) {
-    earlyAnswerKey = messageKey;
   }
 
   /** Returns from where the messages are neither consumed nor counted as expired, or 0. */
@@ -176,11 +162,6 @@ public final class Channel {
     }
     if (attributes.getRepairPosition() != 0) {
       getHiddenPages().revealUnpassedPages();
-    }
-    if (earlyAnswerKey != 0 && !state.ownsEarlyAnswer(earlyAnswerKey)) {
-      // An earlier leader may have answered, so the TTL counts from the publication.
-      BufferedMessage next = log.findMessage(firstHeldPosition + 1);
-      setFirstHeldPosition(next == null ? 0 : next.getPosition());
     }
   }
 
@@ -353,7 +334,7 @@ public final class Channel {
     if (writer.getVersion() >= 4) {
       writer.writeLong(firstHeldPosition);
       writer.writeLong(unconsumedPosition);
-      writer.writeKey(earlyAnswerKey);
+      writer.writeKey(0); // Reserved.
     }
     groups.saveGroups(writer);
     subscribers.saveEntries(writer);
