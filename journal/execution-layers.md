@@ -23,6 +23,11 @@ A class within a layer still reaches its peers through that layer's context, not
 
 ## The classes that delay an input or an answer
 
-They were 15 in release 0.3.0, and still are: `SubscriptionBarrier`, `HeldInputs`, `HeldAnswers`, `HeldCalls`, `HeldJob`, `PendingStarts`, `PendingSignals`, `PendingCorrelations`, `StartLockTransitions`, `UnconfirmedConsumers`,
-`RequestGate`, `PublicationGate`, `SignalBarrier`, `TimerProgress` and `ResultWaiters`. Two merges were examined and not made. `ResultWaiters` could be a condition of `HeldAnswers`, but its 200,000 calls of any duration would then
-share the bound of the held publications, and could exhaust it. Moving `PublicationGate` into `RequestGate` would lower the count and remove no rule.
+They were 15 in release 0.3.0, and are 14: `SubscriptionBarrier`, `HeldInputs`, `HeldAnswers`, `HeldCalls`, `HeldJob`, `PendingStarts`, `PendingSignals`, `PendingCorrelations`, `StartLockTransitions`, `UnconfirmedConsumers`,
+`RequestGate`, `PublicationGate`, `SignalBarrier` and `TimerProgress`. Neither count has the classes that order the matching within a channel, to which this release adds `ParallelDeliveries`.
+
+`ResultWaiters` is gone. I first rejected that merge, because 200,000 waits of any duration would exhaust the bound of the held publications. A second instance of `HeldAnswers` with its own bound avoids that.
+It also removed a protocol: the leader did not count such a call as held, so it answered each query of the gateway with "unknown", and the gateway sent the call again for a timeout that the request carried.
+A wait now costs one transaction a minute. In exchange, one whose client has gone stays for up to a minute, and each that lasts over 30 ms costs a notice.
+
+Two merges would lower the count and remove no rule, and were not made: `PublicationGate` into `RequestGate`, and `PendingSignals` with `PendingCorrelations`, whose stored records count different things.

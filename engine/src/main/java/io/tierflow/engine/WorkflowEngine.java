@@ -36,7 +36,6 @@ import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.engine.execution.timer.DateTimerRescheduler;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.Holds;
-import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.index.SlotProbe;
 import io.tierflow.engine.job.FailedGatewayLeases;
@@ -132,7 +131,6 @@ public final class WorkflowEngine implements Engine {
             new SignalBarrier(host, outbox, timerProgress),
             timerProgress,
             jobDispatcher,
-            new ResultWaiters(host),
             new LinkedHashSet<>(),
             holds,
             new RequestRecords(host),
@@ -300,7 +298,6 @@ public final class WorkflowEngine implements Engine {
     services.timerProgress().releaseSlots(slots);
     services.jobDispatcher().releaseSlots(slots);
     failedGatewayLeases.releaseSlots(slots);
-    services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
     suspendedStarts.releaseSlots(slots);
@@ -332,7 +329,6 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().onTick();
     failedGatewayLeases.onTick();
     dueIndexes.forEach(DueIndex::onTick);
-    services.resultWaiters().onTick();
     services.holds().onTick();
     startTimerTasks.onTick();
     suspendedStarts.onTick();

@@ -290,8 +290,7 @@ final class TestClient {
   Request.Builder createAwaitRequest(long key) {
     return startRequestForKey(key)
         .clearRequestId()
-        .setAwaitResult(
-            AwaitResult.newBuilder().setInstanceKey(key).setTimeoutMillis(Integer.MAX_VALUE));
+        .setAwaitResult(AwaitResult.newBuilder().setInstanceKey(key));
   }
 
   /** Waits for the instance to complete, and returns its final variables. */

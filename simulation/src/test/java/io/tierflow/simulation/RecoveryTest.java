@@ -299,6 +299,33 @@ class RecoveryTest {
   void creationWhoseInstanceIsCancelledReportsTheCancellation() {
     Scenario scenario = new Scenario(1, 3, 1);
     Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    List<Long> instanceKeys = recordAwaitedKeys(scenario);
+    List<CallResult> results = startCreationWithResult(gateway);
+
+    scenario.callGateway(gateway, Commands.cancelInstance(scenario.waitForResult(instanceKeys)));
+
+    assertThat(scenario.waitForResult(results).response().getErrorMessage())
+        .contains("was cancelled");
+  }
+
+  @Test
+  void waitForAResultIsRepeatedOnlyWhenItsHoldExpires() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    List<Long> instanceKeys = recordAwaitedKeys(scenario);
+    List<CallResult> results = startCreationWithResult(gateway);
+
+    scenario.runForMillis(Limits.MAX_RETRY_MILLIS * 5 / 2);
+    assertThat(results).isEmpty();
+    scenario.callGateway(
+        gateway, Commands.publishMessage("unused", "key", 0, Commands.createVariables("key")));
+
+    assertThat(scenario.waitForResult(results).outcome()).isEqualTo(Outcome.OK);
+    assertThat(instanceKeys).hasSize(3);
+  }
+
+  /** Returns a list that receives the instance key of each request for a result. */
+  private static List<Long> recordAwaitedKeys(Scenario scenario) {
     List<Long> instanceKeys = new ArrayList<>();
     scenario.network.addFilter((_, _, envelope) -> {
       envelope.getRequests().getRequestsList().stream()
@@ -306,12 +333,7 @@ class RecoveryTest {
           .forEach(request -> instanceKeys.add(request.getAwaitResult().getInstanceKey()));
       return SimulatedNetwork.Filter.PASS;
     });
-    List<CallResult> results = startCreationWithResult(gateway);
-
-    scenario.callGateway(gateway, Commands.cancelInstance(scenario.waitForResult(instanceKeys)));
-
-    assertThat(scenario.waitForResult(results).response().getErrorMessage())
-        .contains("was cancelled");
+    return instanceKeys;
   }
 
   private static List<CallResult> startCreationWithResult(Machine gateway) {

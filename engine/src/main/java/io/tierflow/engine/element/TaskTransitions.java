@@ -12,7 +12,7 @@ import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.flow.Results;
 import io.tierflow.engine.execution.flow.UserTasks;
-import io.tierflow.engine.hold.ResultWaiters;
+import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.TaskTransition;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.HeldRecords;
@@ -197,9 +197,9 @@ public record TaskTransitions(FlowContext execution, Element element) {
     }
     Results.putResult(
         execution, key, outcome.toBuilder().setKey(key).build(), transition.getHasIdempotencyKey());
-    ResultWaiters waiters = execution.getServices().resultWaiters();
+    HeldAnswers results = execution.getServices().holds().getResults();
     Response notice = Response.newBuilder().setKey(key).setIsPending(true).build();
-    execution.getTransaction().runAfterSuccess(() -> waiters.answerWaiters(key, notice));
+    execution.getTransaction().runAfterSuccess(() -> results.releaseOutcome(key, notice));
   }
 
   private static Response createFailure(Response.Status status, String message) {

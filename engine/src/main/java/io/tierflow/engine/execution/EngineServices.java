@@ -7,7 +7,6 @@ import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.hold.Holds;
-import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
@@ -34,7 +33,6 @@ public record EngineServices(
     SignalBarrier signalBarrier,
     TimerProgress timerProgress,
     JobDispatcher jobDispatcher,
-    ResultWaiters resultWaiters,
     Set<String> failedStartProcessIds,
     Holds holds,
     RequestRecords requestRecords,

@@ -66,7 +66,7 @@ import java.util.List;
  * <tr><td>A list of messages
  *     <td>The instances that have consumed them to settle
  *     <td>{@code UnconfirmedConsumers}<td>{@code HeldInputs}
- * <tr><td>A call for a result<td>Its instance to end<td>{@code Lifecycle}<td>{@code ResultWaiters}
+ * <tr><td>A call for a result<td>Its instance to end<td>{@code Lifecycle}<td>{@code HeldAnswers}
  * </table>
  */
 public final class Execution implements MessageContext {

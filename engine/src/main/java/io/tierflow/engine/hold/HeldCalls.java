@@ -13,13 +13,13 @@ import java.util.SequencedSet;
  * held, so that it takes the delay neither for a loss nor for this leader's load.
  */
 final class HeldCalls {
-  private static final int MAX_CALL_COUNT = 100_000;
   private static final long MAX_CALL_BYTES = 64 << 20;
 
   /** Most holds end sooner, and then cost no message. */
   private static final long NOTICE_DELAY_MILLIS = 30;
 
   private final EngineHost host;
+  private final int maxCallCount;
 
   /** Both in the order of registration. */
   private final SequencedSet<Registration> unannounced = new LinkedHashSet<>();
@@ -61,8 +61,9 @@ final class HeldCalls {
     }
   }
 
-  HeldCalls(EngineHost host) {
+  HeldCalls(EngineHost host, int maxCallCount) {
     this.host = host;
+    this.maxCallCount = maxCallCount;
   }
 
   boolean containsCall(GatewayCall call) {
@@ -70,7 +71,7 @@ final class HeldCalls {
   }
 
   boolean isFull() {
-    return unannounced.size() + announced.size() >= MAX_CALL_COUNT || byteCount >= MAX_CALL_BYTES;
+    return unannounced.size() + announced.size() >= maxCallCount || byteCount >= MAX_CALL_BYTES;
   }
 
   /**

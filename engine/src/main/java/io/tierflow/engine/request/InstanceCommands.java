@@ -13,7 +13,8 @@ import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.Lifecycle;
 import io.tierflow.engine.execution.message.MainKeys;
-import io.tierflow.engine.hold.ResultWaiters;
+import io.tierflow.engine.hold.GatewayCall;
+import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.repair.AtomicChange;
 import io.tierflow.engine.repair.ModificationRun;
@@ -109,14 +110,12 @@ final class InstanceCommands {
       }
       return result;
     }
-    ResultWaiters waiters = execution.getServices().resultWaiters();
-    if (waiters.isFull()) {
+    HeldAnswers results = execution.getServices().holds().getResults();
+    if (results.isFull()) {
       throw new Rejection(Response.Status.OVERLOADED, "Too many calls wait for a result");
     }
-    ResultWaiters.Call call = new ResultWaiters.Call(gateway, callId);
-    execution
-        .getTransaction()
-        .runAfterSuccess(() -> waiters.addWaiter(call, key, command.getTimeoutMillis()));
+    GatewayCall call = new GatewayCall(gateway, callId);
+    execution.getTransaction().runAfterSuccess(() -> results.awaitOutcome(call, key));
     return null;
   }
 

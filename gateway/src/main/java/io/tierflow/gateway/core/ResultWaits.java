@@ -91,7 +91,6 @@ final class ResultWaits {
   }
 
   private void startWait(AwaitResult.Builder wait, long deadlineMillis, ResultCallback callback) {
-    wait.setTimeoutMillis(2 * router.getMaxResendMillis());
     router.startCall(
         Requests.addressToSlot(Request.newBuilder().setAwaitResult(wait)),
         deadlineMillis - getMonotonicMillis(),

@@ -200,11 +200,6 @@ public final class RequestRouter {
     };
   }
 
-  /** Returns the longest time between two attempts of a call that gets no answer. */
-  public long getMaxResendMillis() {
-    return context.settings.resendTimeoutMillis() << MAX_RESEND_DOUBLINGS;
-  }
-
   public void flushChannels() {
     long nowNanos = context.getNanos();
     long fallbackMillis =

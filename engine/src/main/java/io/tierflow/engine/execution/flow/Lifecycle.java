@@ -6,7 +6,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.FlowContext;
-import io.tierflow.engine.hold.ResultWaiters;
+import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
@@ -76,8 +76,8 @@ public final class Lifecycle {
     long key = root.getKey();
     Response result = isCompleted ? createResult(root) : createCancellation(key);
     Results.putResult(execution, key, result, instance.getAttributes().getHasIdempotentResult());
-    ResultWaiters waiters = execution.getServices().resultWaiters();
-    execution.getTransaction().runAfterSuccess(() -> waiters.answerWaiters(key, result));
+    HeldAnswers results = execution.getServices().holds().getResults();
+    execution.getTransaction().runAfterSuccess(() -> results.releaseOutcome(key, result));
   }
 
   private static Response createResult(Element root) {
