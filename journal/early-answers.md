@@ -58,4 +58,4 @@ After a lost C3, a list shows the message as `DELIVERING` until the repeated rep
 ## Removed again
 
 The design gave up a part of the TTL promise for a gain that no run had shown, so the answer takes three commits again. 4cf1326c has the code, its tests and its rule removals.
-The figures of ae63526c include it. A channel with a held message keeps the key as a reserved field, which is 0.
+The figures of ae63526c include it.

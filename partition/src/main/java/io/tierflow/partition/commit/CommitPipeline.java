@@ -50,7 +50,6 @@ public final class CommitPipeline {
   private long unappliedBytes;
   private PendingEntry entry = new PendingEntry();
   private EffectBatch effects = new EffectBatch();
-  private long lastCommitNanos;
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
   private @Nullable List<Mutation> recordedMutations;
   private boolean headerWriteRequested;
@@ -242,17 +241,12 @@ public final class CommitPipeline {
     environment.congestion.recordCommit(commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
     batchEffects.attachTimings(proposalNanos, commitNanos);
-    lastCommitNanos = commitNanos;
-    releaseEffects(batchEffects, nowNanos);
-  }
-
-  private void releaseEffects(EffectBatch batchEffects, long nowNanos) {
     batchEffects.releaseEffects(
         environment,
         leader,
         counters,
         (nodeId, responseCount) ->
             creditGrants.grantCredit(
-                nodeId, responseCount, queuedCommandCount.getAsInt(), lastCommitNanos, nowNanos));
+                nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
   }
 }

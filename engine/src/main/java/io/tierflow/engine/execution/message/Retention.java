@@ -83,7 +83,7 @@ public final class Retention {
   /** Seals a full tail and schedules the tasks that the channel needs. */
   public void prepareForSave(Channel channel) {
     MessageLog log = channel.getLog();
-    channel.completeLoading();
+    channel.completeUpgrade();
     if (channel.hasNewRepair()) {
       execution.getDueTasks().schedulePageRepair(channel);
       scheduleExpiry(channel, log.sealHiddenTail());

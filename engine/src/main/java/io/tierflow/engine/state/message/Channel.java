@@ -56,8 +56,8 @@ public final class Channel {
   private long firstHeldPosition;
   private long unconsumedPosition;
 
-  /** {@link #completeLoading} has run in this transaction. */
-  private boolean isLoadingComplete;
+  /** {@link #completeUpgrade} has run in this transaction. */
+  private boolean isUpgradeComplete;
 
   Channel(SlotRecords state, Mailbox mailbox, String name, RecordReader reader) {
     this.state = state;
@@ -73,7 +73,6 @@ public final class Channel {
     if (reader.getVersion() >= 4) {
       this.firstHeldPosition = reader.readLong();
       this.unconsumedPosition = reader.readLong();
-      var _ = reader.readKey(); // Reserved.
     } else {
       upgradeAttributes();
     }
@@ -151,12 +150,12 @@ public final class Channel {
     return new UnansweredMessages(state, this);
   }
 
-  /** Does the part of loading that may read other records. Must precede any change. */
-  public void completeLoading() {
-    if (isLoadingComplete) {
+  /** Does the part of an upgrade that reads other records. Must precede any change. */
+  public void completeUpgrade() {
+    if (isUpgradeComplete) {
       return;
     }
-    isLoadingComplete = true;
+    isUpgradeComplete = true;
     if (isUpgraded && groups.getFirstLivePosition() < log.getEndPosition()) {
       firstHeldPosition = groups.getFirstLivePosition();
     }
@@ -334,7 +333,6 @@ public final class Channel {
     if (writer.getVersion() >= 4) {
       writer.writeLong(firstHeldPosition);
       writer.writeLong(unconsumedPosition);
-      writer.writeKey(0); // Reserved.
     }
     groups.saveGroups(writer);
     subscribers.saveEntries(writer);

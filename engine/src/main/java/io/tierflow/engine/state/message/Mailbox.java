@@ -95,7 +95,7 @@ public final class Mailbox {
       channel = new Channel(state, this, name, new RecordReader(RecordSection.EMPTY));
       getChannels().addEntry(id, channel);
     }
-    channel.completeLoading();
+    channel.completeUpgrade();
     return channel;
   }
 
