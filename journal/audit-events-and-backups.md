@@ -56,7 +56,7 @@ Scripts drove real processes through REST and the command line, and compared the
 
 | Comparison | Result |
 | --- | --- |
-| The engine against the index, PostgreSQL and JSON Lines, for random calls, repairs and listeners on a model with most elements, across kills, resizes, gaps, index moves and restores | A scope stayed interrupted after a modification. In two runs, polls with leases of 1.5 s missed 11 and 6 jobs that the index listed as open; the overloaded machine is the likely cause, which was not confirmed |
+| The engine against the index, PostgreSQL and JSON Lines, for random calls, repairs and listeners on a model with most elements, across kills, resizes, gaps, index moves and restores | A scope stayed interrupted after a modification. In two runs, polls with leases of 1.5 s missed 11 and 6 jobs that the index listed as open; such a poll omits a partition that takes over 150 ms, which is the likely cause on that overloaded machine. Ten more rounds at a load average of 140 missed none |
 | Odd text and dates through searches | Element types had the wrong spelling, and a search by a variable depended on its JSON escapes |
 | An export to a file that fills | The next run's first event joined the partial line |
 | Kafka and PostgreSQL against the audit's export, while both and their commands were killed | 776,793 events of 13,269 instances were equal |
