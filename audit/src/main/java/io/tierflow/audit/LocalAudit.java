@@ -9,6 +9,7 @@ import io.tierflow.audit.faults.FaultLog;
 import io.tierflow.audit.faults.LocalCluster;
 import io.tierflow.audit.faults.RestorePoints;
 import io.tierflow.audit.faults.Restores;
+import io.tierflow.audit.faults.RollingUpgrade;
 import io.tierflow.audit.history.BackupWindow;
 import io.tierflow.audit.history.HistoryFiles;
 import io.tierflow.audit.recorder.Recorder;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -65,10 +67,20 @@ final class LocalAudit implements Callable<Integer> {
   Path launcher = Path.of("");
 
   @Option(
+      names = "--next-tierflow",
+      paramLabel = "FILE",
+      description =
+          "The launcher of the next release, to which the cluster rolls between the faults.")
+  @Nullable Path nextLauncher;
+
+  @Option(names = "--zones", description = "Spread the nodes over three zones.")
+  boolean hasZones;
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "FAULT",
-      description = "Default: all of ${COMPLETION-CANDIDATES} that --nodes allows.")
+      description = "Default: all of ${COMPLETION-CANDIDATES} that --nodes and --zones allow.")
   @Nullable List<Fault> selectedFaults;
 
   @Option(
@@ -124,10 +136,12 @@ final class LocalAudit implements Callable<Integer> {
     List<Fault> faults =
         selectedFaults != null
             ? selectedFaults
-            : Stream.of(Fault.values()).filter(fault -> fault.isPossible(nodeCount)).toList();
-    if (!faults.stream().allMatch(fault -> fault.isPossible(nodeCount))) {
+            : Stream.of(Fault.values())
+                .filter(fault -> fault.isPossible(nodeCount, hasZones))
+                .toList();
+    if (!faults.stream().allMatch(fault -> fault.isPossible(nodeCount, hasZones))) {
       throw new IllegalArgumentException(
-          "The faults TAKEOVER* and OVERLAPPING_OUTAGES need --nodes of at least 5");
+          "The faults TAKEOVER* and OVERLAPPING_OUTAGES need --nodes of at least 5, and ZONE_* need --zones");
     }
     if (faults.contains(Fault.STEP_CLOCKS) && !Files.exists(libfaketime)) {
       throw new IllegalArgumentException(
@@ -140,8 +154,11 @@ final class LocalAudit implements Callable<Integer> {
 
   private List<PendingRestore> recordUnderFaults(LocalCluster cluster, List<Fault> faults)
       throws IOException, InterruptedException {
-    if (faults.contains(Fault.REBOOT)) {
+    if (faults.stream().anyMatch(Fault::deletesTokens)) {
       cluster.useTokenDirectories();
+    }
+    if (hasZones) {
+      cluster.useZones();
     }
     cluster.startNodes();
     cluster.initCluster();
@@ -162,6 +179,7 @@ final class LocalAudit implements Callable<Integer> {
         .injectFaults(
             faults,
             options.duration,
+            new RollingUpgrade(cluster, faultLog, launcher, nextLauncher),
             () -> {
               if (!isSkippingEvents) {
                 String level = HISTORY_LEVELS.get(random.nextInt(HISTORY_LEVELS.size()));
@@ -206,7 +224,7 @@ final class LocalAudit implements Callable<Integer> {
     int partitionCount = random.nextInt(1, MAX_RESTORED_PARTITION_COUNT + 1);
     try (LocalCluster cluster =
         new LocalCluster(
-            launcher,
+            Objects.requireNonNullElse(nextLauncher, launcher),
             files.getRestoreFiles(backup.id()).directory().resolve("cluster"),
             random.nextInt(1, MAX_RESTORED_NODE_COUNT + 1),
             basePort,

@@ -29,13 +29,13 @@ final class RecordingOptions {
   @Option(
       names = "--task-rate",
       description =
-          "Cases per second with a decision, a form and a user task. Default: ${DEFAULT-VALUE}.")
+          "Cases per second with a user task, and a form or listeners. Default: ${DEFAULT-VALUE}.")
   double tasksPerSecond = 2;
 
   @Option(
       names = "--repair-percent",
       description =
-          "The share of messages that race with a modification or migration. Default: ${DEFAULT-VALUE}.")
+          "The share of messages that race with a modification or migration. With 0, no batches run either. Default: ${DEFAULT-VALUE}.")
   double repairPercent = 3;
 
   @Option(

@@ -49,6 +49,20 @@ final class CaseHistory {
     return filterEvents(getEvents(kind), event -> event.getStep() == step);
   }
 
+  /**
+   * Returns the first answer of each operation. If a client sends one operation at a time, these
+   * are in the order of their effects, unlike the answers of its concurrent repeats.
+   */
+  List<Event> findFirstAnswers() {
+    return groupEvents(
+            filterEvents(events, event -> event.getOperationId() != 0 && isAnswer(event)),
+            Event::getOperationId)
+        .values()
+        .stream()
+        .map(List::getFirst)
+        .toList();
+  }
+
   List<Event> getCreations() {
     return Stream.concat(
             getEvents(Kind.CREATE).stream(), getEvents(Kind.CREATE_WITH_RESULT).stream())
@@ -93,6 +107,10 @@ final class CaseHistory {
 
   static boolean isAcknowledged(Event attempt) {
     return attempt.getOutcome() == Outcome.OK;
+  }
+
+  static boolean isAnswer(Event attempt) {
+    return isAcknowledged(attempt) || RejectionChecks.isRejection(attempt);
   }
 
   static boolean mayBeApplied(Event attempt) {

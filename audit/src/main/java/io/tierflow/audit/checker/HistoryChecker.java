@@ -1,5 +1,6 @@
 package io.tierflow.audit.checker;
 
+import io.tierflow.audit.history.Deduplication;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.HistoryFiles;
 import io.tierflow.audit.history.Kind;
@@ -91,6 +92,17 @@ public final class HistoryChecker {
       new TaskChecks(history, report).checkTask();
       return;
     }
+    if (!history.getEvents(Kind.CREATE_LISTENED_TASK).isEmpty()) {
+      checkRepeatedKeys(history, report);
+      new ListenerChecks(history, report).checkListeners();
+      new JobChecks(history, report, jobTimeoutMillis, clockToleranceMillis).checkLeases();
+      return;
+    }
+    if (!history.getEvents(Kind.CREATE_BATCH_ITEM).isEmpty()) {
+      checkRepeatedKeys(history, report);
+      new BatchChecks(history, report).checkBatches();
+      return;
+    }
     if (!history.getEvents(Kind.CREATE_STOCK).isEmpty()) {
       new StockWorkerChecks(history, health, report).checkJob();
       return;
@@ -104,5 +116,26 @@ public final class HistoryChecker {
     new RejectionChecks(history, report).checkRejections();
     new JobChecks(history, report, jobTimeoutMillis, clockToleranceMillis).checkJobs();
     new StateChecks(history, report).checkStates();
+  }
+
+  /** Checks that all acknowledged attempts with one idempotency key have returned the same keys. */
+  private static void checkRepeatedKeys(CaseHistory history, Report report) {
+    List<Event> acknowledgements =
+        CaseHistory.filterEvents(
+            history.getEvents(),
+            event ->
+                CaseHistory.isAcknowledged(event)
+                    && event.getDeduplication() == Deduplication.IDEMPOTENCY_KEY);
+    for (List<Event> attempts :
+        CaseHistory.groupEvents(acknowledgements, Event::getOperationId).values()) {
+      Event first = attempts.getFirst();
+      for (Event repeat : attempts.subList(1, attempts.size())) {
+        report.addCheck(
+            Promise.IDEMPOTENCY,
+            repeat.getKey() == first.getKey() && repeat.getInstanceKey() == first.getInstanceKey(),
+            "another result than the first",
+            repeat);
+      }
+    }
   }
 }

@@ -41,7 +41,7 @@ record JobChecks(
             }
           }
         });
-    groupEvents(deliveries, Event::getKey).values().forEach(this::checkLeases);
+    checkLeases();
     checkTimer();
     filterEvents(history.getEvents(Kind.CANCEL), CaseHistory::isAcknowledged).stream()
         .findFirst()
@@ -62,7 +62,13 @@ record JobChecks(
     return deliveries.stream().map(Event::getKey).distinct().count();
   }
 
-  private void checkLeases(List<Event> deliveries) {
+  void checkLeases() {
+    groupEvents(history.getEvents(Kind.DELIVERY), Event::getKey)
+        .values()
+        .forEach(this::checkLeasesOfJob);
+  }
+
+  private void checkLeasesOfJob(List<Event> deliveries) {
     long jobKey = deliveries.getFirst().getKey();
     List<Event> completions =
         filterEvents(history.getEvents(Kind.COMPLETE), event -> event.getKey() == jobKey);

@@ -34,9 +34,7 @@ record RecordedInstance(long key, String model, String state) {
   private static boolean hasCompleted(CaseHistory history) {
     List<Event> completions = history.getEvents(Kind.COMPLETE, Step.CLOSE);
     return history.getEvents(Kind.COMPLETE_USER_TASK).stream().anyMatch(CaseHistory::isAcknowledged)
-        || completions.stream()
-            .anyMatch(
-                event -> CaseHistory.isAcknowledged(event) || RejectionChecks.isRejection(event));
+        || completions.stream().anyMatch(CaseHistory::isAnswer);
   }
 
   /** Returns the counts of the index that include this instance. */

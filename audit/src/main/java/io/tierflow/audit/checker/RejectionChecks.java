@@ -21,9 +21,14 @@ record RejectionChecks(CaseHistory history, Report report) {
   }
 
   void checkRejections() {
-    for (Event rejection : filterEvents(history.getEvents(), RejectionChecks::isRejection)) {
+    history.getEvents().forEach(this::checkRejection);
+  }
+
+  /** Does nothing if {@code attempt} is no rejection. */
+  void checkRejection(Event attempt) {
+    if (isRejection(attempt)) {
       report.addCheck(
-          Promise.TRUE_REJECTION, hasCause(rejection), "no earlier attempt explains it", rejection);
+          Promise.TRUE_REJECTION, hasCause(attempt), "no earlier attempt explains it", attempt);
     }
   }
 

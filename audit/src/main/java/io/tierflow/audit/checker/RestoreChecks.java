@@ -20,7 +20,7 @@ record RestoreChecks(
     CaseHistory original, CaseHistory restored, BackupWindow backup, Report report) {
   void checkCase() {
     restored.getEvents(Kind.READ_ASSIGNEE).stream()
-        .filter(read -> CaseHistory.isAcknowledged(read) || RejectionChecks.isRejection(read))
+        .filter(CaseHistory::isAnswer)
         .forEach(this::checkUserTask);
     List<Event> reads = restored.getEvents(Kind.READ);
     if (reads.isEmpty()) {
@@ -100,7 +100,7 @@ record RestoreChecks(
   private void checkRepeats(long instanceKey) {
     for (Event attempt : restored.getEvents()) {
       if (attempt.getOperationId() < BackupWindow.FIRST_RESTORED_TOKEN
-          && (CaseHistory.isAcknowledged(attempt) || RejectionChecks.isRejection(attempt))) {
+          && CaseHistory.isAnswer(attempt)) {
         if (attempt.getKind() == Kind.CREATE) {
           addBackupCheck(attempt.getInstanceKey() == instanceKey, attempt);
         } else if (attempt.getKind() == Kind.PUBLISH) {

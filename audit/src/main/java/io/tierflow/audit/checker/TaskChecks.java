@@ -11,7 +11,7 @@ record TaskChecks(CaseHistory history, Report report) {
     List<Integer> winners = findAcknowledgedClaims(history);
     for (Event event : history.getEvents()) {
       boolean isAcknowledged = CaseHistory.isAcknowledged(event);
-      if (!isAcknowledged && !RejectionChecks.isRejection(event)) {
+      if (!CaseHistory.isAnswer(event)) {
         continue;
       }
       switch (event.getKind()) {

@@ -26,14 +26,22 @@ public enum Fault {
   TAKEOVER,
   TAKEOVER_AND_WIPE,
   TAKEOVER_AND_ROLL_BACK,
-  OVERLAPPING_OUTAGES;
+  OVERLAPPING_OUTAGES,
+  ZONE_CUT,
+  ZONE_LOSS_AND_RESTART,
+  ZONE_WIPE;
 
-  public boolean isPossible(int nodeCount) {
+  public boolean isPossible(int nodeCount, boolean hasZones) {
     return switch (this) {
       case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK, OVERLAPPING_OUTAGES ->
           nodeCount >= 5;
+      case ZONE_CUT, ZONE_LOSS_AND_RESTART, ZONE_WIPE -> hasZones;
       default -> true;
     };
+  }
+
+  public boolean deletesTokens() {
+    return this == REBOOT || this == ZONE_LOSS_AND_RESTART || this == ZONE_WIPE;
   }
 
   boolean needsDiskCopy() {

@@ -56,7 +56,8 @@ public final class FaultInjector {
   /**
    * Goes through {@code faults} in random order, repeatedly. Stops if the cluster stays unhealthy.
    */
-  public void injectFaults(List<Fault> faults, Duration duration, Action beforeFault)
+  public void injectFaults(
+      List<Fault> faults, Duration duration, RollingUpgrade upgrade, Action beforeFault)
       throws InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     List<Fault> remainingFaults = new ArrayList<>();
@@ -65,6 +66,10 @@ public final class FaultInjector {
       for (ClusterStatus status = waitUntilHealthy();
           System.nanoTime() < endNanos;
           status = waitUntilHealthy()) {
+        description = "a step of the upgrade";
+        if (upgrade.restartNextNodes()) {
+          status = waitUntilHealthy();
+        }
         if (remainingFaults.isEmpty()) {
           remainingFaults.addAll(faults);
         }
@@ -83,11 +88,18 @@ public final class FaultInjector {
         }
         beforeFault.run();
         changePartitionCount(status);
+        upgrade.startFinalization();
+        sleepBetween(0, 2000);
         System.err.println(Instant.now() + " " + description);
         injectFault(fault, victimId);
       }
-      description = "the last resize";
       cluster.getLinks().healLinks();
+      description = "the end of the upgrade";
+      while (upgrade.restartNextNodes()) {
+        waitUntilHealthy();
+      }
+      upgrade.finishUpgrade();
+      description = "the last resize";
       waitUntil(ClusterStatus::isSettled);
     } catch (IOException exception) {
       faultLog.addRecoveryFailure("after " + description + ": " + exception.getMessage());
@@ -106,7 +118,6 @@ public final class FaultInjector {
     } else if (random.nextInt(8) == 0 && cluster.requestResize("--cancel")) {
       faultLog.countFault("RESIZE_CANCEL");
     }
-    sleepBetween(0, 2000);
   }
 
   /**
@@ -142,6 +153,12 @@ public final class FaultInjector {
       case TAKEOVER, TAKEOVER_AND_WIPE, TAKEOVER_AND_ROLL_BACK ->
           takeOver(fault, victimId, otherId);
       case OVERLAPPING_OUTAGES -> overlapOutages(victimId);
+      case ZONE_CUT, ZONE_LOSS_AND_RESTART, ZONE_WIPE -> {
+        List<Integer> zone = cluster.getZone(victimId);
+        // A partition that was created during an earlier outage may not have spread yet.
+        waitUntil(status -> status.hasMajoritiesWithout(zone));
+        new ZoneFaults(cluster, recorder, faultLog, random).injectFault(fault, zone);
+      }
       default -> injectProcessFault(fault, victimId, otherId);
     }
   }

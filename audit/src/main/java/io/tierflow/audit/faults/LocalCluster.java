@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final int ZONE_COUNT = 3;
   private static final String HOST = "127.0.0.1";
   private static final String DUPLICATE_HOST = "127.0.0.2";
 
-  private final Path launcher;
   private final Path directory;
   private final int nodeCount;
   private final int basePort;
@@ -37,7 +39,11 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, String> settings;
   private final Path tokenDirectory;
   private boolean hasTokenDirectories;
+  private boolean hasZones;
   private final LinkProxy links = new LinkProxy();
+
+  /** By node id. Commands use that of node 0. */
+  private final List<Path> launchers;
 
   /** By node id: the processes that should be running. */
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
@@ -54,7 +60,7 @@ public final class LocalCluster implements AutoCloseable {
       @Nullable Path libfaketime,
       Map<String, String> settings)
       throws IOException {
-    this.launcher = launcher;
+    launchers = new CopyOnWriteArrayList<>(Collections.nCopies(nodeCount, launcher));
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     this.nodeCount = nodeCount;
     this.basePort = basePort;
@@ -89,10 +95,32 @@ public final class LocalCluster implements AutoCloseable {
     return links;
   }
 
+  /** Gives the nodes that start later three zones in turn. */
+  public void useZones() {
+    hasZones = true;
+  }
+
+  /** Returns the ids of the nodes in this node's zone. Without zones, that is only this node. */
+  List<Integer> getZone(int nodeId) {
+    return IntStream.range(0, nodeCount)
+        .filter(id -> hasZones ? id % ZONE_COUNT == nodeId % ZONE_COUNT : id == nodeId)
+        .boxed()
+        .toList();
+  }
+
+  /** Applies to the next start of these nodes. */
+  void setLauncher(List<Integer> nodeIds, Path launcher) {
+    nodeIds.forEach(nodeId -> launchers.set(nodeId, launcher));
+  }
+
+  boolean hasProcess(int nodeId) {
+    return processes.containsKey(nodeId);
+  }
+
   /** Starts the nodes that are down, and returns at once. */
   public void startNodes() throws IOException {
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      if (!processes.containsKey(nodeId)) {
+      if (!hasProcess(nodeId)) {
         startNode(nodeId);
       }
     }
@@ -147,7 +175,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Object[] prependLauncher(String[] words) {
-    return Stream.concat(Stream.of(launcher), Stream.of(words)).toArray();
+    return Stream.concat(Stream.of(launchers.getFirst()), Stream.of(words)).toArray();
   }
 
   void startNode(int nodeId) throws IOException {
@@ -190,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
     ProcessBuilder command =
         createCommand(
             "setsid",
-            launcher,
+            launchers.get(nodeId),
             "node",
             "start",
             "--id=" + nodeId,
@@ -204,6 +232,9 @@ public final class LocalCluster implements AutoCloseable {
     Map<String, String> environment = command.environment();
     if (hasTokenDirectories) {
       environment.put("TIERFLOW_NODE_TOKEN_DIR", getTokenDirectory(nodeId).toString());
+    }
+    if (hasZones) {
+      environment.put("TIERFLOW_NODE_ZONE", "zone-" + nodeId % ZONE_COUNT);
     }
     settings.forEach((name, value) ->
         environment.put("TIERFLOW_NODE_" + name.replace('-', '_').toUpperCase(Locale.ROOT), value));

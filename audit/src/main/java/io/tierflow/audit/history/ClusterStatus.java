@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of {@code GET /status} that the audit uses. */
@@ -118,6 +119,16 @@ public record ClusterStatus(
           .forEach(move -> partitionIds.addAll(List.of(move.source(), move.target())));
     }
     return partitionIds;
+  }
+
+  /** Returns whether each group has a majority of its replicas on other nodes than these. */
+  public boolean hasMajoritiesWithout(List<Integer> nodeIds) {
+    return Stream.concat(
+            Stream.ofNullable(control).map(Control::replicas),
+            partitions.stream().map(Partition::replicas))
+        .allMatch(replicas ->
+            replicas != null
+                && 2 * replicas.stream().filter(nodeIds::contains).count() < replicas.size());
   }
 
   /** A replica may await admission only while another one is down. */

@@ -18,7 +18,13 @@ record Operation(Event template, Sender sender) {
   /** Returns whether a repeat after an unknown outcome is promised to be harmless. */
   boolean isRepeatable() {
     return switch (template.getKind()) {
-      case COMPLETE, SEARCH_INSTANCES, SEARCH_USER_TASKS, READ_REVISION, READ_ASSIGNEE -> true;
+      case COMPLETE,
+          SEARCH_INSTANCES,
+          SEARCH_USER_TASKS,
+          READ_REVISION,
+          READ_ASSIGNEE,
+          READ_BATCH_ITEM ->
+          true;
       default -> template.getDeduplication() != Deduplication.NONE;
     };
   }

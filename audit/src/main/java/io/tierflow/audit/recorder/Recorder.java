@@ -2,6 +2,8 @@ package io.tierflow.audit.recorder;
 
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Deployment;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Resource;
 import io.grpc.StatusRuntimeException;
 import io.tierflow.audit.history.HistoryFiles;
 import io.tierflow.audit.history.HistoryWriter;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -31,6 +34,13 @@ public final class Recorder {
   private static final int FIRST_STOCK_CASE_ID = 200_000_000;
   private static final int FIRST_PROBE_CASE_ID = 300_000_000;
   private static final int FIRST_TASK_CASE_ID = 400_000_000;
+  private static final int FIRST_BATCH_CASE_ID = 500_000_000;
+
+  /** One task case in this many has listeners. */
+  private static final int LISTENER_CASE_PERIOD = 2;
+
+  /** Their number is fixed, because the cluster accepts at most 32 unfinished batches. */
+  private static final int CONCURRENT_BATCH_CASE_COUNT = 3;
 
   private static final long STOCK_PERIOD_MILLIS = 500;
 
@@ -48,6 +58,7 @@ public final class Recorder {
   private final List<Worker> workers = new ArrayList<>();
   private final HistoryFiles files;
   private final RestCalls restCalls;
+  private final AtomicInteger nextBatchCaseId = new AtomicInteger(FIRST_BATCH_CASE_ID);
   private volatile int controlLeaderId = -1;
 
   public Recorder(RecorderSettings settings, HistoryFiles files) throws IOException {
@@ -64,34 +75,36 @@ public final class Recorder {
 
   /** Deploys the models, retrying for about two minutes. */
   public void deployModels() throws IOException {
+    List<String> migratedNames = new ArrayList<>(List.of("ledger.bpmn", "batch.bpmn"));
+    List<String> names =
+        new ArrayList<>(List.of("timer.bpmn", "signal.bpmn", "race.bpmn", "stock.bpmn"));
+    if (session.settings.tasksPerSecond() > 0) {
+      migratedNames.add("listener.bpmn");
+      names.add("task.bpmn");
+    }
     if (session.settings.repairPercent() > 0) {
       deployResources(
-          DeployResourceRequest.newBuilder()
-              .addResources(Repairs.loadShiftedLedger(session.runId)));
+          migratedNames.stream()
+              .map(name -> Repairs.loadShiftedModel(name, session.runId))
+              .toList());
     }
-    var request = DeployResourceRequest.newBuilder();
-    for (String name :
-        List.of("ledger.bpmn", "timer.bpmn", "signal.bpmn", "race.bpmn", "stock.bpmn")) {
-      request.addResources(DeploymentDriver.loadModel(name, session.runId, 0));
-    }
-    if (session.settings.tasksPerSecond() > 0) {
-      request.addResources(DeploymentDriver.loadModel("task.bpmn", session.runId, 0));
-    }
-    deployResources(request);
+    names.addAll(migratedNames);
+    deployResources(
+        names.stream().map(name -> DeploymentDriver.loadModel(name, session.runId, 0)).toList());
   }
 
-  private void deployResources(DeployResourceRequest.Builder request) throws IOException {
+  private void deployResources(List<Resource> resources) throws IOException {
     while (true) {
       try {
         GatewayGrpc.newBlockingStub(gateways.getChannel(gateways.selectGateway()))
             .withDeadlineAfter(20, TimeUnit.SECONDS)
-            .deployResource(request.build())
+            .deployResource(DeployResourceRequest.newBuilder().addAllResources(resources).build())
             .getDeploymentsList()
             .stream()
-            .filter(deployment -> deployment.getProcess().getBpmnProcessId().startsWith("ledger"))
-            .forEach(deployment ->
-                session.ledgerDefinitionKeys.add(
-                    deployment.getProcess().getProcessDefinitionKey()));
+            .map(Deployment::getProcess)
+            .forEach(process ->
+                session.addDefinitionKey(
+                    process.getBpmnProcessId(), process.getProcessDefinitionKey()));
         return;
       } catch (StatusRuntimeException exception) {
         if (Caller.classifyFailure(exception) == Outcome.REJECTED
@@ -115,6 +128,11 @@ public final class Recorder {
     if (session.settings.tasksPerSecond() > 0) {
       session.startTask(this::startTaskCases);
       session.startTask(new DeploymentDriver(session, caller)::deployResources);
+    }
+    if (session.settings.repairPercent() > 0) {
+      for (int index = 0; index < CONCURRENT_BATCH_CASE_COUNT; index++) {
+        startBatchCase();
+      }
     }
     session.startCase(DeploymentDriver.CASE_ID, new DeploymentDriver(session, caller)::runCase);
   }
@@ -153,10 +171,27 @@ public final class Recorder {
   private void startTaskCases() {
     for (int caseId = FIRST_TASK_CASE_ID; !session.isDraining; caseId++) {
       if (session.resourceRevision > 0 && session.openCases.size() < MAX_OPEN_CASES) {
-        session.startCase(caseId, new TaskDriver(session, caller, restCalls, caseId)::runCase);
+        session.startCase(
+            caseId,
+            caseId % LISTENER_CASE_PERIOD == 0
+                ? new ListenerDriver(session, caller, restCalls, caseId)::runCase
+                : new TaskDriver(session, caller, restCalls, caseId)::runCase);
       }
       LockSupport.parkNanos((long) (1e9 / session.settings.tasksPerSecond()));
     }
+  }
+
+  /** Each case starts its successor. */
+  private void startBatchCase() {
+    int caseId = nextBatchCaseId.getAndIncrement();
+    session.startCase(
+        caseId,
+        () -> {
+          new BatchDriver(session, caller, restCalls, caseId).runCase();
+          if (!session.isDraining) {
+            startBatchCase();
+          }
+        });
   }
 
   private void startStockCases() {

@@ -10,7 +10,6 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Resource;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Modifies and migrates instances of ledger.bpmn in ways that must not change their results, so all
@@ -29,15 +28,15 @@ record Repairs(Session session, Caller caller) {
           "join",
           "CLOSE");
 
-  /** Returns a version that behaves like ledger.bpmn, with each element in another position. */
-  static Resource loadShiftedLedger(String runId) {
-    Resource ledger = DeploymentDriver.loadModel("ledger.bpmn", runId, 0);
+  /** Returns a version that behaves like the file, with each element in another position. */
+  static Resource loadShiftedModel(String fileName, String runId) {
+    Resource original = DeploymentDriver.loadModel(fileName, runId, 0);
     String model =
-        ledger
+        original
             .getContent()
             .toStringUtf8()
             .replace("<startEvent ", "<task id=\"unused\"/><startEvent ");
-    return ledger.toBuilder().setContent(ByteString.copyFromUtf8(model)).build();
+    return original.toBuilder().setContent(ByteString.copyFromUtf8(model)).build();
   }
 
   void repairInstance(int caseId, long instanceKey) {
@@ -52,11 +51,9 @@ record Repairs(Session session, Caller caller) {
   }
 
   private Operation.Sender createMigration(long instanceKey) {
-    List<Long> targetKeys = session.ledgerDefinitionKeys;
     MigrationPlan.Builder plan =
         MigrationPlan.newBuilder()
-            .setTargetProcessDefinitionKey(
-                targetKeys.get(ThreadLocalRandom.current().nextInt(targetKeys.size())));
+            .setTargetProcessDefinitionKey(session.selectDefinitionKey("ledger"));
     for (String id : MAPPED_IDS) {
       plan.addMappingInstructions(
           MappingInstruction.newBuilder().setSourceElementId(id).setTargetElementId(id));

@@ -29,18 +29,23 @@ record RestCalls(Session session, HttpQueries queries) {
                 .POST(
                     HttpRequest.BodyPublishers.ofString(
                         HistoryFiles.JSON.valueToTree(bodyFactory.apply(attempt)).toString())),
-        keyParser);
+        (body, attempt) -> attempt.setKey(keyParser.applyAsLong(body)));
   }
 
   /** The same for a GET request. */
   Operation.Sender createReader(String path, ToLongFunction<JsonNode> keyParser) {
-    return createRequestSender(path, (request, _) -> request.GET(), keyParser);
+    return createReader(path, (body, attempt) -> attempt.setKey(keyParser.applyAsLong(body)));
+  }
+
+  /** {@code parser} adds a successful response to the attempt. */
+  Operation.Sender createReader(String path, BiConsumer<JsonNode, Event.Builder> parser) {
+    return createRequestSender(path, (request, _) -> request.GET(), parser);
   }
 
   private Operation.Sender createRequestSender(
       String path,
       BiConsumer<HttpRequest.Builder, Event.Builder> methodSetter,
-      ToLongFunction<JsonNode> keyParser) {
+      BiConsumer<JsonNode, Event.Builder> parser) {
     return (stub, attempt) -> {
       long timeoutMillis =
           Objects.requireNonNull(stub.getCallOptions().getDeadline())
@@ -59,7 +64,7 @@ record RestCalls(Session session, HttpQueries queries) {
           .ifPresent(response -> {
             attempt.setOutcome(classifyResponse(response.statusCode(), response.body()));
             if (attempt.getOutcome() == Outcome.OK) {
-              attempt.setKey(keyParser.applyAsLong(Variables.parseJson(response.body())));
+              parser.accept(Variables.parseJson(response.body()), attempt);
             } else {
               attempt.setDetail(Variables.parseJson(response.body()).path("detail").asText());
             }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,8 +33,8 @@ final class Session {
   /** By case id: the latest job of a race case that is open, or 0. */
   final Map<Integer, Long> raceJobKeys = new ConcurrentHashMap<>();
 
-  /** The versions of ledger.bpmn, between which instances migrate. */
-  final List<Long> ledgerDefinitionKeys = new CopyOnWriteArrayList<>();
+  /** By process id: the equivalent versions, between which instances migrate. */
+  private final Map<String, List<Long>> definitionKeys = new ConcurrentHashMap<>();
 
   /** The first exception of any client. It fails the check. */
   volatile @Nullable String failure;
@@ -72,6 +73,16 @@ final class Session {
   /** Returns a positive number that is higher than all earlier ones. */
   int createToken() {
     return nextToken.getAndIncrement();
+  }
+
+  void addDefinitionKey(String processId, long definitionKey) {
+    definitionKeys.computeIfAbsent(processId, _ -> new CopyOnWriteArrayList<>()).add(definitionKey);
+  }
+
+  /** Returns a random version of {@code model}, such as "ledger". */
+  long selectDefinitionKey(String model) {
+    List<Long> keys = Objects.requireNonNull(definitionKeys.get(model + "-" + runId));
+    return keys.get(ThreadLocalRandom.current().nextInt(keys.size()));
   }
 
   String getIdempotencyKey(EventOrBuilder attempt) {

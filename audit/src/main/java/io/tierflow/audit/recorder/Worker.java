@@ -12,6 +12,7 @@ import io.grpc.StatusRuntimeException;
 import io.tierflow.audit.history.Deduplication;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
+import io.tierflow.audit.history.Listener;
 import io.tierflow.audit.history.State;
 import io.tierflow.audit.history.Step;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * leases expire and completions conflict.
  */
 final class Worker implements Runnable {
+  /** The listeners deny one assignment in this many. */
+  private static final int DENIAL_PERIOD = 3;
+
   private final Session session;
   private final Gateways gateways;
   private final Caller caller;
@@ -104,8 +108,12 @@ final class Worker implements Runnable {
   private void recordDelivery(ActivatedJob job, int gatewayIndex, long startMicros) {
     long endMicros = session.getMicros();
     State state = Variables.parseState(Variables.parseJson(job.getVariables()));
+    Event.Builder listenerFields = Event.newBuilder();
+    if (job.getKind() != ActivatedJob.JobKind.BPMN_ELEMENT) {
+      listenerFields.setListener(describeListener(job));
+    }
     Event jobFields =
-        Event.newBuilder()
+        listenerFields
             .setCaseId(state.getCaseId())
             .setKey(job.getKey())
             .setInstanceKey(job.getProcessInstanceKey())
@@ -125,6 +133,32 @@ final class Worker implements Runnable {
     } else {
       session.startTask(() -> handleJob(jobFields, gatewayIndex));
     }
+  }
+
+  /** All holders of a job take the same decision, because it follows from the assignee. */
+  private static Listener describeListener(ActivatedJob job) {
+    int assignee =
+        job.getListenerEventType() == ActivatedJob.ListenerEventType.ASSIGNING
+            ? Integer.parseInt(job.getUserTask().getAssignee())
+            : 0;
+    return Listener.newBuilder()
+        .setEventType(job.getListenerEventType().name())
+        .setAssignee(assignee)
+        .setIsDenied(assignee % DENIAL_PERIOD == 1)
+        .build();
+  }
+
+  private static CompleteJobRequest buildCompletion(Event.Builder attempt) {
+    var request = CompleteJobRequest.newBuilder().setJobKey(attempt.getKey());
+    if (!attempt.hasListener()) {
+      request.setVariables(Variables.formatItem(attempt.getToken(), ""));
+    } else if (attempt.getListener().getIsDenied()) {
+      request
+          .getResultBuilder()
+          .setDenied(true)
+          .setDeniedReason("denied " + attempt.getListener().getAssignee());
+    }
+    return request.build();
   }
 
   private void handleJob(Event jobFields, int gatewayIndex) {
@@ -148,12 +182,7 @@ final class Worker implements Runnable {
                 .setKind(Kind.COMPLETE)
                 .setDeduplication(
                     Session.drawPercent(30) ? Deduplication.IDEMPOTENCY_KEY : Deduplication.NONE),
-            (stub, attempt) ->
-                stub.completeJob(
-                    CompleteJobRequest.newBuilder()
-                        .setJobKey(attempt.getKey())
-                        .setVariables(Variables.formatItem(attempt.getToken(), ""))
-                        .build()));
+            (stub, attempt) -> stub.completeJob(buildCompletion(attempt)));
     caller.executeOperation(completion, gatewayIndex);
     if (jobFields.getStep() == Step.CLOSE) {
       session.openCases.replace(jobFields.getCaseId(), jobFields.getInstanceKey());

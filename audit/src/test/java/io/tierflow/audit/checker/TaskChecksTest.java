@@ -2,11 +2,8 @@ package io.tierflow.audit.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
 import io.tierflow.audit.history.Outcome;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,18 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants one violation at a time in the history of a task case. */
 class TaskChecksTest {
-  private final List<Event.Builder> events = new ArrayList<>();
-
-  /** Adds an event that begins after all earlier ones have ended. */
-  private Event.Builder addEvent(Kind kind) {
-    Event.Builder event =
-        Event.newBuilder()
-            .setKind(kind)
-            .setStartMicros(events.size() * 10L)
-            .setEndMicros(events.size() * 10L + 5);
-    events.add(event);
-    return event;
-  }
+  private final SequentialHistory history = new SequentialHistory();
 
   /** Revision 5 is acknowledged. Claim 1 is sent twice, and claim 2 once. */
   @ParameterizedTest
@@ -50,21 +36,16 @@ class TaskChecksTest {
       Outcome otherClaim,
       long assignee,
       @Nullable Promise expected) {
-    addEvent(Kind.CREATE_TASK);
-    addEvent(Kind.SEARCH_USER_TASKS).setKey(taskKey);
-    addEvent(Kind.READ_REVISION).setMinRevision(5).setKey(revision);
-    addEvent(Kind.CLAIM).setToken(1).setOutcome(firstClaim);
-    addEvent(Kind.CLAIM).setToken(1).setOutcome(repeatedClaim);
-    addEvent(Kind.CLAIM).setToken(2).setOutcome(otherClaim);
-    addEvent(Kind.READ_ASSIGNEE).setKey(assignee);
-    addEvent(Kind.COMPLETE_USER_TASK);
-    addEvent(Kind.READ_REVISION).setMinRevision(5).setOutcome(Outcome.NOT_FOUND);
+    history.addEvent(Kind.CREATE_TASK);
+    history.addEvent(Kind.SEARCH_USER_TASKS).setKey(taskKey);
+    history.addEvent(Kind.READ_REVISION).setMinRevision(5).setKey(revision);
+    history.addEvent(Kind.CLAIM).setToken(1).setOutcome(firstClaim);
+    history.addEvent(Kind.CLAIM).setToken(1).setOutcome(repeatedClaim);
+    history.addEvent(Kind.CLAIM).setToken(2).setOutcome(otherClaim);
+    history.addEvent(Kind.READ_ASSIGNEE).setKey(assignee);
+    history.addEvent(Kind.COMPLETE_USER_TASK);
+    history.addEvent(Kind.READ_REVISION).setMinRevision(5).setOutcome(Outcome.NOT_FOUND);
 
-    Report report = Report.createEmpty();
-    HistoryChecker.checkCase(events.stream().map(Event.Builder::build).toList(), report, 1000, 10);
-
-    assertThat(Stream.of(Promise.values()))
-        .filteredOn(promise -> report.getTally(promise).violationCount > 0)
-        .isEqualTo(Stream.ofNullable(expected).toList());
+    assertThat(history.findViolations()).isEqualTo(Stream.ofNullable(expected).toList());
   }
 }
