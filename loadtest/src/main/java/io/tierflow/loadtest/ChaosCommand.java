@@ -8,6 +8,7 @@ import io.tierflow.loadtest.load.SlotDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,14 +46,16 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--scenario",
       paramLabel = "NAME",
       required = true,
+      split = ",",
       completionCandidates = Scenarios.class,
-      description = "One of: ${COMPLETION-CANDIDATES}.")
-  String scenario;
+      description = "One or more, which run in order, of: ${COMPLETION-CANDIDATES}.")
+  List<String> scenarios;
 
   @Option(
       names = "--faults",
       paramLabel = "N",
-      description = "How often to inject the fault. Default: 5, or what the scenario needs.")
+      description =
+          "How often each scenario injects its fault. Default: 5, or what the scenario needs.")
   int faultCount;
 
   @Option(
@@ -104,11 +107,11 @@ public final class ChaosCommand implements Callable<Integer> {
         progress -> {
           ChaosSettings settings =
               new ChaosSettings(
-                  scenario,
+                  scenarios,
                   faultCount,
                   partitionCount,
                   options.warmUp,
-                  downtime != null ? downtime : new Scenarios().getDefaultDowntime(scenario),
+                  downtime,
                   interval,
                   recoveryTimeout,
                   options.duration,

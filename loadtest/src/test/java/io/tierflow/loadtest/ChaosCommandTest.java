@@ -34,6 +34,7 @@ class ChaosCommandTest {
         "pause-all --request-timeout 200ms --retry-interval 200ms | [pause 0, pause 1, pause 2, resume 0, resume 1, resume 2]",
         "long-absence --faults 0 | [kill 0, start 0, kill 1, start 1]",
         "rolling-restart --faults 0 | [terminate 0, start 0, terminate 1, start 1, terminate 2, start 2]",
+        "rolling-restart,pause-leader | [terminate 0, start 0, pause 0, resume 0]",
         "kill-all | [kill 0, kill 1, kill 2, start 0, start 1, start 2]",
         "wipe-disk | [kill 0, wipe 0, start 0]",
         "old-disk | [kill 0, save 0, start 0, kill 0, restore 0, start 0]",

@@ -13,17 +13,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Injects a scenario's faults into a cluster under load, and checks the history. */
+/** Injects the scenarios' faults into a cluster under load, and checks the history. */
 public record ChaosRunner(ClusterUnderTest cluster, LoadSettings load, ChaosSettings settings) {
 
   /** {@code progress} receives lines for the user. */
   public ChaosReport runScenario(Consumer<String> progress)
       throws IOException, InterruptedException {
-    Scenario scenario = new Scenarios().getScenario(settings.scenario());
+    List<Scenario> scenarios =
+        settings.scenarios().stream().map(new Scenarios()::getScenario).toList();
     StatusPoller poller = new StatusPoller(cluster, settings.recoveryTimeout(), progress);
     ClusterStatus status = poller.awaitStatus("full health", ClusterStatus::isHealthy);
-    int faultCount =
-        settings.faultCount() == 0 ? scenario.getDefaultFaultCount(status) : settings.faultCount();
     FailureRehearsal.loseGateway(load);
     try (LoadRun run = new LoadRun(load, progress)) {
       run.prepareCluster();
@@ -35,14 +34,22 @@ public record ChaosRunner(ClusterUnderTest cluster, LoadSettings load, ChaosSett
               run,
               load.scale(),
               () ->
-                  scenario instanceof Soak ? Optional.of(cluster.getCpuTime()) : Optional.empty());
+                  scenarios.stream().allMatch(Soak.class::isInstance)
+                      ? Optional.of(cluster.getCpuTime())
+                      : Optional.empty());
       List<Fault> faults = new ArrayList<>();
       String failure = null;
       try {
-        while (faults.size() < faultCount && !run.hasViolations()) {
-          status = poller.awaitStatus("full health", ClusterStatus::isHealthy);
-          faults.add(new Fault(faults.size(), settings, poller, run, status));
-          faults.getLast().runScenario(scenario);
+        for (Scenario scenario : scenarios) {
+          int faultCount =
+              settings.faultCount() == 0
+                  ? scenario.getDefaultFaultCount(status)
+                  : settings.faultCount();
+          for (int index = 0; index < faultCount && !run.hasViolations(); index++) {
+            status = poller.awaitStatus("full health", ClusterStatus::isHealthy);
+            faults.add(new Fault(scenario, index, settings, poller, run, status));
+            faults.getLast().runScenario();
+          }
         }
       } catch (IOException e) {
         failure = e.getMessage();
@@ -55,7 +62,7 @@ public record ChaosRunner(ClusterUnderTest cluster, LoadSettings load, ChaosSett
       List<FaultReport> reports = faults.stream().map(each -> each.createReport(timeline)).toList();
       return new ChaosReport(
           passed,
-          settings.scenario(),
+          String.join(",", settings.scenarios()),
           failure,
           RunSummary.summarizeSettings(run.getRunId(), load),
           reports,

@@ -15,7 +15,7 @@ final class LoseCpu implements Scenario {
         fault.getCluster().halveCores(nodeId);
       }
 
-      Thread.sleep(fault.getSettings().downtime());
+      Thread.sleep(fault.getDowntime());
     } finally {
       fault.markRejoin();
       for (int nodeId : nodeIds) {

@@ -12,7 +12,7 @@ final class PauseAll implements Scenario {
     fault.markStart("pause all nodes");
     try {
       fault.getCluster().pauseNodes(nodeIds);
-      Thread.sleep(fault.getSettings().downtime());
+      Thread.sleep(fault.getDowntime());
     } finally {
       fault.markRejoin();
       for (int nodeId : nodeIds) {

@@ -1,6 +1,5 @@
 package io.tierflow.loadtest.chaos;
 
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -30,10 +29,6 @@ public final class Scenarios implements Iterable<String> {
     scenarios.put("grow-and-kill", new GrowAndKill());
     scenarios.put("replace-node", new ReplaceNode());
     scenarios.put("soak", new Soak());
-  }
-
-  public Duration getDefaultDowntime(String name) {
-    return getScenario(name).getDefaultDowntime();
   }
 
   Scenario getScenario(String name) {
