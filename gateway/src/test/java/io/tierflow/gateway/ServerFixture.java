@@ -7,10 +7,14 @@ import io.camunda.client.CamundaClient;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.call.GatewaySettings;
@@ -56,6 +60,8 @@ final class ServerFixture
           Thread::startVirtualThread);
   final GatewayCore core = new GatewayCore(context, GatewaySettings.createDefault());
   final ClientServer server;
+  final EventLoopGroup channelLoop =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   final ManagedChannel channel;
   volatile boolean isCutOff;
   volatile long monotonicOffsetNanos;
@@ -80,7 +86,11 @@ final class ServerFixture
     }
     server = startServer(settings);
     channel =
-        ManagedChannelBuilder.forAddress("127.0.0.1", server.getGrpcPort()).usePlaintext().build();
+        NettyChannelBuilder.forAddress("127.0.0.1", server.getGrpcPort())
+            .eventLoopGroup(channelLoop)
+            .channelType(EpollSocketChannel.class)
+            .usePlaintext()
+            .build();
   }
 
   void joinCluster() {
@@ -222,6 +232,7 @@ final class ServerFixture
   public void close() {
     channel.shutdownNow();
     server.shutdown(100);
+    channelLoop.shutdownGracefully();
     List<Throwable> failures = List.copyOf(loopFailures);
     thread.shutdownNow();
     assertThat(failures).isEmpty();

@@ -46,9 +46,14 @@ class UploadLimitTest {
   @Test
   void refusesInterleavedGrpcMessagesBeyondTheBudgetAndReleasesIt() throws Exception {
     try (ServerFixture fixture = new ServerFixture()) {
-      // The calls start together once the channel has connected, and HTTP/2 interleaves them.
+      // The connected channel's loop queues all calls before it writes, so HTTP/2 interleaves them.
+      startCall(fixture, SMALL_REQUEST).get();
       List<CompletableFuture<Status>> calls =
-          IntStream.range(0, 48).mapToObj(_ -> startCall(fixture, LARGE_REQUEST)).toList();
+          fixture
+              .channelLoop
+              .submit(() ->
+                  IntStream.range(0, 48).mapToObj(_ -> startCall(fixture, LARGE_REQUEST)).toList())
+              .get();
       assertThat(startCall(fixture, SMALL_REQUEST).get().getCode()).isEqualTo(Status.Code.OK);
 
       Map<Status.Code, List<Status>> statusesByCode =
