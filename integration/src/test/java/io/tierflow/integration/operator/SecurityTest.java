@@ -110,20 +110,30 @@ class SecurityTest {
     Path haproxy = Path.of("/usr/sbin/haproxy");
     assumeTrue(Files.isExecutable(haproxy), "haproxy is installed");
     int port = cluster.basePort + 90;
-    Map<String, String> addresses = new HashMap<>();
-    addresses.put("GRPC_BIND", HOST + ":" + port);
-    addresses.put("HTTP_BIND", HOST + ":" + (port + 1));
-    addresses.put("STATS_BIND", HOST + ":" + (port + 2));
+    Map<String, String> variables = new HashMap<>();
+    variables.put("GRPC_BIND", HOST + ":" + port);
+    variables.put("HTTP_BIND", HOST + ":" + (port + 1));
+    variables.put("STATS_BIND", HOST + ":" + (port + 2));
+    // This is also a check's timeout, and the first failed check closes a node's connections.
+    variables.put("CHECK_INTERVAL", TestCluster.TIMEOUT.toSeconds() + "s");
     for (int index = 0; index < 3; index++) {
-      addresses.put("GRPC_" + index, HOST + ":" + cluster.getGrpcPort(index % 2));
-      addresses.put("HTTP_" + index, HOST + ":" + (cluster.getGrpcPort(index % 2) + 1));
+      variables.put("GRPC_" + index, HOST + ":" + cluster.getGrpcPort(index % 2));
+      variables.put("HTTP_" + index, HOST + ":" + (cluster.getGrpcPort(index % 2) + 1));
     }
     String config = System.getProperty("tierflow.home") + "/examples/haproxy.cfg";
     URI address = URI.create("https://%s:%d/health/live".formatted(HOST, port + 1));
+    // HAProxy gives no connection to a node that is still warming up.
+    for (int nodeId : List.of(0, 1)) {
+      URI readiness =
+          URI.create("https://%s:%d/health/ready".formatted(HOST, cluster.getGrpcPort(nodeId) + 1));
+      TestCluster.waitUntil(
+          "node " + nodeId + " is ready",
+          () -> getHttpStatus(HttpRequest.newBuilder(readiness)) == 200);
+    }
 
     try (ChildProcess balancer =
         ChildProcess.start(
-            directory, addresses, List.of(haproxy.toString(), "-db", "-f", config))) {
+            directory, variables, List.of(haproxy.toString(), "-db", "-f", config))) {
       // At its start, HAProxy assumes that the backends of both kinds are up.
       try (SSLSocket early = connectWhenListening(port + 1)) {
         early.startHandshake();
