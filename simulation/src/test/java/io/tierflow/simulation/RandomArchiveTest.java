@@ -10,23 +10,18 @@ import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
-import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.fault.FaultInjector;
 import io.tierflow.simulation.fault.FaultType;
-import io.tierflow.simulation.invariant.ConvergenceCheck;
-import io.tierflow.simulation.invariant.LeakCheck;
 import io.tierflow.simulation.invariant.Violation;
 import io.tierflow.simulation.workload.CaseFactory;
 import io.tierflow.simulation.workload.Commands;
-import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload;
 import io.tierflow.storage.log.LogSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -37,8 +32,6 @@ import org.junit.jupiter.api.Test;
  */
 @Tag("simulation")
 class RandomArchiveTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
-
   private enum Ending {
     RESTORE,
     PLANNED_SWITCH,
@@ -100,11 +93,7 @@ class RandomArchiveTest {
     RandomSimulation.Summary runToEnd(List<CaseFactory> caseTypes, ControlRequest deployment) {
       SimulatedArchive store = scenario.backups.archive;
       store.setLatency(Latency.ofMillis(1, random.nextBoolean() ? 20 : 200));
-      primary.getMachines().forEach(Machine::start);
-      workload.deployModels(deployment);
-      workload.waitForDeployment();
-      primary.requireInitCommand();
-      workload.startWorkers(4, WorkerProfile.createUnreliable());
+      RandomBackupTest.startSource(primary, workload, deployment);
       workload.startArrivals(caseTypes, random.nextDouble(1, 5));
       BackupSchedule.Builder schedule =
           ArchiveScenario.createSchedule().setIntervalMillis(random.nextLong(10_000, 30_000));
@@ -132,19 +121,8 @@ class RandomArchiveTest {
       Violation.require(
           scenario.verifyAllPoints() > 0, "the archive has points", scenario::getChain);
       primary.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
-      SimulatedCluster target = scenario.backups.getCluster();
-      workload.startArrivals(caseTypes, 2);
-      target.runFor(Duration.ofSeconds(2));
-      workload.finishAndVerify(TIMEOUT);
-      target.waitUntilEmpty(
-          "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
-      LeakCheck.verifyCleanup(target, TIMEOUT);
-      return new RandomSimulation.Summary(
-          scheduler.getTraceHash(),
-          scheduler.getEventCount(),
-          scheduler.getNowNanos() / 1_000_000,
-          workload.getCaseCount(),
-          isResizing);
+      return RandomBackupTest.finishOnTarget(
+          scenario.backups.getCluster(), workload, caseTypes, isResizing);
     }
 
     /**
@@ -197,8 +175,7 @@ class RandomArchiveTest {
           !hasTime || restore.getCutMillis() <= point.getCut().getCutMillis(),
           "a restore ends at its time",
           () -> restore);
-      target.waitUntilEmpty(
-          "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
+      RandomBackupTest.waitForConvergence(target);
       scenario.backups.finishRestore(restore.getCheckpoint());
     }
 

@@ -56,11 +56,7 @@ class RandomBackupTest {
     BackupScenario scenario = new BackupScenario(source, workload);
     scenario.archive.setLatency(Latency.ofMillis(1, random.nextBoolean() ? 20 : 700));
     double failureProbability = random.nextBoolean() ? 0 : 0.1;
-    source.getMachines().forEach(Machine::start);
-    workload.deployModels(deployment);
-    workload.waitForDeployment();
-    source.requireInitCommand();
-    workload.startWorkers(4, WorkerProfile.createUnreliable());
+    startSource(source, workload, deployment);
     workload.startArrivals(List.of(caseTypes), random.nextDouble(2, 10));
 
     FaultInjector faults = startFaults(source, faultTypes, random);
@@ -89,15 +85,33 @@ class RandomBackupTest {
     target.runFor(Duration.ofMillis(random.nextInt(6_000)));
     faults.healFaults();
     scenario.waitForPhase(start, Restore.Phase.LOADED);
-    target.waitUntilEmpty(
-        "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
+    waitForConvergence(target);
     scenario.finishRestore(backup);
+    return finishOnTarget(target, workload, List.of(caseTypes), isResizing);
+  }
 
-    workload.startArrivals(List.of(caseTypes), 2);
+  /** Starts the machines and the workers, but no arrivals. */
+  static void startSource(SimulatedCluster source, Workload workload, ControlRequest deployment) {
+    source.getMachines().forEach(Machine::start);
+    workload.deployModels(deployment);
+    workload.waitForDeployment();
+    source.requireInitCommand();
+    workload.startWorkers(4, WorkerProfile.createUnreliable());
+  }
+
+  static void waitForConvergence(SimulatedCluster cluster) {
+    cluster.waitUntilEmpty(
+        "convergence", new ConvergenceCheck(cluster, Set.of())::findProblems, TIMEOUT);
+  }
+
+  /** Starts further cases on {@code target}, and verifies them together with the restored ones. */
+  static RandomSimulation.Summary finishOnTarget(
+      SimulatedCluster target, Workload workload, List<CaseFactory> caseTypes, boolean isResizing) {
+    Scheduler scheduler = target.getScheduler();
+    workload.startArrivals(caseTypes, 2);
     target.runFor(Duration.ofSeconds(2));
     workload.finishAndVerify(TIMEOUT);
-    target.waitUntilEmpty(
-        "convergence", new ConvergenceCheck(target, Set.of())::findProblems, TIMEOUT);
+    waitForConvergence(target);
     LeakCheck.verifyCleanup(target, TIMEOUT);
     return new RandomSimulation.Summary(
         scheduler.getTraceHash(),
