@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of a byte string as a part of an array, which must not be modified. */
@@ -22,6 +23,11 @@ public record ByteRange(byte[] array, int offset, int length) {
     return range != null && range.length == bytes.size()
         ? range
         : new ByteRange(bytes.toByteArray(), 0, bytes.size());
+  }
+
+  /** Returns exactly the contents, which must not be modified. Copies only a part of an array. */
+  public byte[] toArray() {
+    return length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length);
   }
 
   /** Keeps the last part that is passed as an immutable array, and discards all others. */

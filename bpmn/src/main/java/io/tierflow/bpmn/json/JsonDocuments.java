@@ -61,22 +61,13 @@ public final class JsonDocuments {
    */
   public static List<JsonVariable> splitObject(byte[] document) throws InvalidJsonException {
     List<JsonVariable> variables = new ArrayList<>();
-    if (!FlatObjectScanner.scanObject(document, variables)) {
-      variables.clear();
-      readObject(document, variables);
-    }
+    checkObject(document, variables);
     return removeRepeatedNames(variables);
   }
 
-  /**
-   * Checks a variable document without copying values. It accepts what {@link #splitObject}
-   * accepts, unless there are too many variables. Jackson refuses an unpaired surrogate in a
-   * property's name.
-   */
+  /** Checks a variable document as {@link #splitObject} does, without copying values. */
   public static void validateObject(byte[] document) throws InvalidJsonException {
-    if (!FlatObjectScanner.scanObject(document, null)) {
-      readObject(document, null);
-    }
+    checkObject(document, null);
   }
 
   /** Returns the object with the given properties, whose names must be distinct. */
@@ -212,13 +203,24 @@ public final class JsonDocuments {
     return FACTORY.createParser(json);
   }
 
-  static void readObject(byte[] document, @Nullable List<JsonVariable> variables)
+  private static void checkObject(byte[] document, @Nullable List<JsonVariable> variables)
       throws InvalidJsonException {
     if (document.length > MAX_DOCUMENT_BYTES) {
       throw new InvalidJsonException(
           "The variables have " + document.length + " bytes; the limit is " + MAX_DOCUMENT_BYTES);
     }
     checkEncoding(document);
+    if (!ValidatingScanner.scanObject(document, variables)) {
+      if (variables != null) {
+        variables.clear();
+      }
+      readObject(document, variables);
+    }
+  }
+
+  /** Jackson refuses an unpaired surrogate in a property's name. */
+  static void readObject(byte[] document, @Nullable List<JsonVariable> variables)
+      throws InvalidJsonException {
     try (JsonParser parser = createParser(document)) {
       JsonToken first = parser.nextToken();
       if (first == JsonToken.START_OBJECT) {
@@ -236,11 +238,8 @@ public final class JsonDocuments {
 
   /** Jackson accepts overlong sequences, and does not fully validate the strings that it skips. */
   private static void checkEncoding(byte[] document) throws InvalidJsonException {
-    int combinedBits = 0;
-    for (byte unit : document) {
-      combinedBits |= unit;
-    }
-    if (combinedBits < 0 && !Arrays.equals(new String(document, UTF_8).getBytes(UTF_8), document)) {
+    if (!ByteSearch.isAscii(document)
+        && !Arrays.equals(new String(document, UTF_8).getBytes(UTF_8), document)) {
       throw new InvalidJsonException("The variables are not valid UTF-8");
     }
   }
@@ -257,13 +256,12 @@ public final class JsonDocuments {
                 + " characters; the limit is "
                 + MAX_VARIABLE_NAME_LENGTH);
       }
+      if (++count > MAX_VARIABLE_COUNT) {
+        throw new InvalidJsonException(
+            "The number of variables exceeds the limit of " + MAX_VARIABLE_COUNT);
+      }
       parser.nextToken();
       if (variables == null) {
-        if (++count > MAX_VARIABLE_COUNT) {
-          throw new InvalidJsonException(
-              "The number of variables exceeds the limit of " + MAX_VARIABLE_COUNT);
-        }
-
         parser.skipChildren();
       } else {
         variables.add(new JsonVariable(name, sliceValue(parser, document)));

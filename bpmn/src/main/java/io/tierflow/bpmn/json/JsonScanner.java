@@ -48,8 +48,13 @@ public final class JsonScanner {
   }
 
   public String decodeName() {
-    String name = NameCache.decodeName(json, nameStart + 1, nameEnd - nameStart - 2);
-    return name.indexOf('\\') < 0 ? name : decodeString(json, nameStart, nameEnd);
+    return decodeName(json, nameStart, nameEnd);
+  }
+
+  /** Like {@link #decodeString}, for text that many documents have in common. */
+  static String decodeName(byte[] json, int start, int end) {
+    String name = NameCache.decodeName(json, start + 1, end - start - 2);
+    return name.indexOf('\\') < 0 ? name : decodeString(json, start, end);
   }
 
   public int getValueStart() {
@@ -146,11 +151,9 @@ public final class JsonScanner {
   }
 
   private static int findStringEnd(byte[] json, int start) {
-    int index = start + 1;
-    for (byte unit = json[index]; unit != '"'; unit = json[++index]) {
-      if (unit == '\\') {
-        index++;
-      }
+    int index = ByteSearch.findStringDelimiter(json, start + 1);
+    while (json[index] != '"') {
+      index = ByteSearch.findStringDelimiter(json, index + (json[index] == '\\' ? 2 : 1));
     }
     return index + 1;
   }

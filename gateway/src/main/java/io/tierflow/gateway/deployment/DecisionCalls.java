@@ -77,7 +77,7 @@ public final class DecisionCalls {
         new Evaluation(
             Checks.checkLength("The decision's id", request.getDecisionId()),
             request.getDecisionKey(),
-            Checks.checkVariables(request.getVariables()),
+            Checks.checkVariables(request.getVariablesBytes()),
             callback);
     reads.startRead(
         request.getSerializedSize(), 0, options, onFailure, cheapPool, evaluation::attemptCheaply);

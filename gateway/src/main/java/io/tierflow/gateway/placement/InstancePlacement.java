@@ -10,6 +10,7 @@ import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.gateway.call.IdempotencyKeys;
+import io.tierflow.protocol.ByteRange;
 import io.tierflow.protocol.DefinitionCatalog;
 import io.tierflow.protocol.DeployedDefinition;
 import io.tierflow.protocol.DeploymentReader;
@@ -148,7 +149,7 @@ public final class InstancePlacement {
     }
     try {
       List<JsonVariable> variables =
-          JsonDocuments.splitObject(creation.getVariables().toByteArray());
+          JsonDocuments.splitObject(ByteRange.of(creation.getVariables()).toArray());
       VariableLookup base =
           idempotencyKey == null ? VariableLookup.EMPTY : new SeededLookup(idempotencyKey);
       // A fixed time and seeded random bits keep the result the same for all attempts.

@@ -2,13 +2,15 @@ package io.tierflow.gateway.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonScanner;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.gateway.validation.Checks;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  * absent. The methods throw InvalidRequestException.
  */
 final class JsonBody {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final byte[] ABSENT_VALUE = {};
+
+  private static final Pattern INTEGER = Pattern.compile("-?[0-9]+");
 
   /** Values that clients send for the features that they don't use. */
   private static final Set<String> EMPTY_VALUES = Set.of("[]", "{}", "false", "\"\"");
@@ -56,10 +61,6 @@ final class JsonBody {
   private JsonBody(String prefix, byte[] document) {
     this.prefix = prefix;
     try {
-      // Unlike splitting, validation limits the number of fields, each of which needs over 4 bytes.
-      if (document.length > 4 * JsonDocuments.MAX_VARIABLE_COUNT) {
-        JsonDocuments.validateObject(document);
-      }
       for (JsonVariable field : JsonDocuments.splitObject(document)) {
         if (field.value()[0] != 'n') {
           unreadFields.put(field.name(), field.value());
@@ -77,14 +78,17 @@ final class JsonBody {
     return unreadFields.containsKey(name);
   }
 
-  /** Returns the field's JSON text, or "" if it is absent. */
-  String takeJson(String name) {
-    byte[] value = unreadFields.remove(name);
-    return value == null ? "" : new String(value, UTF_8);
+  /** Returns the field's JSON text, which is empty if the field is absent. */
+  ByteString takeJson(String name) {
+    return UnsafeByteOperations.unsafeWrap(takeValue(name));
+  }
+
+  private byte[] takeValue(String name) {
+    return requireNonNullElse(unreadFields.remove(name), ABSENT_VALUE);
   }
 
   JsonBody takeObject(String name) {
-    JsonBody child = new JsonBody(prefix + name + ".", takeJson(name).getBytes(UTF_8));
+    JsonBody child = new JsonBody(prefix + name + ".", takeValue(name));
     children.add(child);
     return child;
   }
@@ -96,7 +100,7 @@ final class JsonBody {
   /** Makes {@link #rejectUnreadFields} refuse empty values too, and returns this object. */
   JsonBody markAsFilter() {
     isFilter = true;
-    DEFAULT_FILTER_LISTS.stream().filter(this::hasEmptyList).forEach(this::takeJson);
+    DEFAULT_FILTER_LISTS.stream().filter(this::hasEmptyList).forEach(this::takeValue);
     return this;
   }
 
@@ -117,7 +121,7 @@ final class JsonBody {
     operators.isFilter = true;
     requireType(name, operators.hasField("$eq"), "a string, or an object with the operator $eq");
     // The Java client adds these lists to every condition, so there they cannot be one themselves.
-    Stream.of("$in", "$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
+    Stream.of("$in", "$notIn").filter(operators::hasEmptyList).forEach(operators::takeValue);
     return operators.takeString("$eq");
   }
 
@@ -133,7 +137,7 @@ final class JsonBody {
     List<String> alternatives = operators.takeStrings("$in");
     requireType(
         name, !alternatives.isEmpty(), "a string, or an object with $eq or a non-empty $in");
-    Stream.of("$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
+    Stream.of("$notIn").filter(operators::hasEmptyList).forEach(operators::takeValue);
     return alternatives;
   }
 
@@ -145,7 +149,7 @@ final class JsonBody {
     }
     JsonBody operators = takeObject(name);
     operators.isFilter = true;
-    Stream.of("$in", "$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
+    Stream.of("$in", "$notIn").filter(operators::hasEmptyList).forEach(operators::takeValue);
     requireType(name, !operators.unreadFields.isEmpty(), "a string, or an object with an operator");
     Predicate<String> test = _ -> true;
     for (String operator : List.copyOf(operators.unreadFields.keySet())) {
@@ -218,21 +222,26 @@ final class JsonBody {
 
   /** Returns a string that identifies nothing, and may therefore have an unpaired surrogate. */
   String takeDisplayText(String name) {
-    JsonNode value = takeNode(name);
-    requireType(
-        name, value.isMissingNode() || value.isTextual() || value.isIntegralNumber(), "a string");
-    return value.asText();
+    byte[] value = takeValue(name);
+    if (value.length == 0) {
+      return "";
+    }
+    if (value[0] == '"') {
+      return decodeScalar(value);
+    }
+    String number = decodeScalar(value);
+    requireType(name, INTEGER.matcher(number).matches(), "a string");
+    return number.equals("-0") ? "0" : number;
   }
 
   /** Returns 0 if the field is absent. */
   long takeLong(String name) {
-    return hasField(name) ? Checks.parseLong(prefix + name, takeString(name, "an integer")) : 0;
-  }
-
-  private String takeString(String name, String expectedType) {
-    JsonNode value = takeNode(name);
-    requireType(name, value.isValueNode(), expectedType);
-    return value.asText();
+    byte[] value = takeValue(name);
+    if (value.length == 0) {
+      return 0;
+    }
+    requireType(name, value[0] != '[' && value[0] != '{', "an integer");
+    return Checks.parseLong(prefix + name, decodeScalar(value));
   }
 
   int takeInt(String name) {
@@ -242,9 +251,9 @@ final class JsonBody {
   }
 
   boolean takeBoolean(String name) {
-    JsonNode value = takeNode(name);
-    requireType(name, value.isMissingNode() || value.isBoolean(), "a boolean");
-    return value.asBoolean();
+    byte[] value = takeValue(name);
+    requireType(name, value.length == 0 || value[0] == 't' || value[0] == 'f', "a boolean");
+    return value.length > 0 && value[0] == 't';
   }
 
   List<String> takeStrings(String name) {
@@ -285,18 +294,11 @@ final class JsonBody {
     return text;
   }
 
-  /**
-   * Returns a scalar. An array or object, whose tree could fill the heap, becomes an empty array.
-   */
-  private JsonNode takeNode(String name) {
-    String json = takeJson(name);
-    try {
-      return json.startsWith("[") || json.startsWith("{")
-          ? MAPPER.createArrayNode()
-          : MAPPER.readTree(json);
-    } catch (IOException e) {
-      throw new InvalidRequestException(prefix + name + " is not valid JSON");
-    }
+  /** Returns the content of a string, and the JSON text of any other value. */
+  private static String decodeScalar(byte[] json) {
+    return json[0] == '"'
+        ? JsonScanner.decodeString(json, 0, json.length)
+        : new String(json, UTF_8);
   }
 
   private void requireType(String name, boolean condition, String expectedType) {

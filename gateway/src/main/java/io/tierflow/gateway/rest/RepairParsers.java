@@ -2,7 +2,6 @@ package io.tierflow.gateway.rest;
 
 import static io.tierflow.gateway.validation.RepairRequests.MAX_INSTRUCTION_COUNT;
 
-import com.google.protobuf.ByteString;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.gateway.validation.RepairRequests;
@@ -85,7 +84,7 @@ final class RepairParsers {
       activation
           .addVariablesBuilder()
           .setScopeId(variables.takeString("scopeId"))
-          .setVariables(ByteString.copyFromUtf8(variables.takeJson("variables")));
+          .setVariables(variables.takeJson("variables"));
     }
     return activation;
   }

@@ -66,7 +66,7 @@ record ResourceRoutes(ClientApi api, ResourceApi resources) {
     return EvaluateDecisionRequest.newBuilder()
         .setDecisionId(body.takeString("decisionDefinitionId"))
         .setDecisionKey(body.takeLong("decisionDefinitionKey"))
-        .setVariables(body.takeJson("variables"))
+        .setVariablesBytes(body.takeJson("variables"))
         .setTenantId(body.takeString("tenantId"))
         .build();
   }

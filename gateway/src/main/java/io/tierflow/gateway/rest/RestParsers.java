@@ -43,7 +43,7 @@ final class RestParsers {
     return PublishMessageRequest.newBuilder()
         .setName(body.takeString("name"))
         .setCorrelationKey(body.takeString("correlationKey"))
-        .setVariables(body.takeJson(VARIABLES))
+        .setVariablesBytes(body.takeJson(VARIABLES))
         .setTenantId(body.takeString(TENANT_ID));
   }
 
@@ -51,7 +51,7 @@ final class RestParsers {
     return Commands.broadcastSignal(
         BroadcastSignalRequest.newBuilder()
             .setSignalName(body.takeString("signalName"))
-            .setVariables(body.takeJson(VARIABLES))
+            .setVariablesBytes(body.takeJson(VARIABLES))
             .setTenantId(body.takeString(TENANT_ID))
             .build());
   }
@@ -62,7 +62,7 @@ final class RestParsers {
             .setProcessDefinitionKey(body.takeLong("processDefinitionKey"))
             .setBpmnProcessId(body.takeString("processDefinitionId"))
             .setVersion(body.takeInt("processDefinitionVersion"))
-            .setVariables(body.takeJson(VARIABLES))
+            .setVariablesBytes(body.takeJson(VARIABLES))
             .setTenantId(body.takeString(TENANT_ID))
             .setBusinessId(body.takeString("businessId"))
             .addAllTags(body.takeStrings("tags"))
@@ -94,7 +94,9 @@ final class RestParsers {
 
   static Request parseCompletion(long jobKey, JsonBody body) {
     CompleteJobRequest.Builder completion =
-        CompleteJobRequest.newBuilder().setJobKey(jobKey).setVariables(body.takeJson(VARIABLES));
+        CompleteJobRequest.newBuilder()
+            .setJobKey(jobKey)
+            .setVariablesBytes(body.takeJson(VARIABLES));
     if (body.hasField("result")) {
       completion.setResult(parseJobResult(body.takeObject("result")));
     }
@@ -121,7 +123,7 @@ final class RestParsers {
             .setRetries(body.takeInt("retries"))
             .setErrorMessage(body.takeDisplayText("errorMessage"))
             .setRetryBackOff(body.takeLong("retryBackOff"))
-            .setVariables(body.takeJson(VARIABLES))
+            .setVariablesBytes(body.takeJson(VARIABLES))
             .build());
   }
 
@@ -131,7 +133,7 @@ final class RestParsers {
             .setJobKey(jobKey)
             .setErrorCode(body.takeString("errorCode"))
             .setErrorMessage(body.takeDisplayText("errorMessage"))
-            .setVariables(body.takeJson(VARIABLES))
+            .setVariablesBytes(body.takeJson(VARIABLES))
             .build());
   }
 
@@ -147,7 +149,7 @@ final class RestParsers {
     return Commands.setVariables(
         SetVariablesRequest.newBuilder()
             .setElementInstanceKey(elementInstanceKey)
-            .setVariables(body.takeJson(VARIABLES))
+            .setVariablesBytes(body.takeJson(VARIABLES))
             .setLocal(body.takeBoolean("local"))
             .build());
   }

@@ -1,12 +1,10 @@
 package io.tierflow.gateway.validation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.UnicodeText;
+import io.tierflow.protocol.ByteRange;
 import io.tierflow.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
@@ -73,18 +71,17 @@ public final class Checks {
     }
   }
 
-  public static ByteString checkVariables(String variables) {
+  public static ByteString checkVariables(ByteString variables) {
     if (variables.isEmpty()) {
-      return ByteString.EMPTY;
+      return variables;
     }
-    byte[] document = variables.getBytes(UTF_8);
-    checkPayloadSize("variables", document.length);
+    checkPayloadSize("variables", variables.size());
     try {
-      JsonDocuments.validateObject(document);
+      JsonDocuments.validateObject(ByteRange.of(variables).toArray());
     } catch (InvalidJsonException e) {
       throw new InvalidRequestException("variables is not a valid JSON object: " + e.getMessage());
     }
-    return UnsafeByteOperations.unsafeWrap(document);
+    return variables;
   }
 
   public static List<String> checkFetchVariables(List<String> names) {

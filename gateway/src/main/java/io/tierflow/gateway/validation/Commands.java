@@ -1,5 +1,6 @@
 package io.tierflow.gateway.validation;
 
+import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
@@ -69,7 +70,7 @@ public final class Commands {
         .setCorrelationKey(Checks.checkLength("correlationKey", request.getCorrelationKey()))
         .setTimeToLiveMillis(Checks.clampDuration(request.getTimeToLive()))
         .setMessageId(Checks.checkLength("messageId", request.getMessageId()))
-        .setVariables(Checks.checkVariables(request.getVariables()));
+        .setVariables(Checks.checkVariables(request.getVariablesBytes()));
   }
 
   public static CreateInstance createInstance(
@@ -90,7 +91,7 @@ public final class Commands {
         "tags must start with a letter, and have only letters, digits and _-:.");
     CreateInstance.Builder creation =
         CreateInstance.newBuilder()
-            .setVariables(Checks.checkVariables(request.getVariables()))
+            .setVariables(Checks.checkVariables(request.getVariablesBytes()))
             .addAllFetchVariables(Checks.checkFetchVariables(fetchVariables))
             .setBusinessId(request.getBusinessId())
             .addAllTags(tags);
@@ -124,7 +125,7 @@ public final class Commands {
     CompleteJob.Builder completion =
         CompleteJob.newBuilder()
             .setJobKey(request.getJobKey())
-            .setVariables(Checks.checkVariables(request.getVariables()));
+            .setVariables(Checks.checkVariables(request.getVariablesBytes()));
     if (request.hasResult()) {
       addResult(completion, request.getResult());
     }
@@ -157,7 +158,7 @@ public final class Commands {
                     .setRetries(request.getRetries())
                     .setErrorMessage(truncateMessage(request.getErrorMessage()))
                     .setRetryBackoffMillis(Checks.clampDuration(request.getRetryBackOff()))
-                    .setVariables(Checks.checkVariables(request.getVariables()))));
+                    .setVariables(Checks.checkVariables(request.getVariablesBytes()))));
   }
 
   public static Request throwError(ThrowErrorRequest request) {
@@ -168,7 +169,7 @@ public final class Commands {
                     .setJobKey(request.getJobKey())
                     .setErrorCode(Checks.checkLength("errorCode", request.getErrorCode()))
                     .setErrorMessage(truncateMessage(request.getErrorMessage()))
-                    .setVariables(Checks.checkVariables(request.getVariables()))));
+                    .setVariables(Checks.checkVariables(request.getVariablesBytes()))));
   }
 
   public static Request updateJobRetries(UpdateJobRetriesRequest request) {
@@ -203,7 +204,7 @@ public final class Commands {
             .setSetVariables(
                 SetVariables.newBuilder()
                     .setElementInstanceKey(request.getElementInstanceKey())
-                    .setVariables(Checks.checkVariables(request.getVariables()))
+                    .setVariables(Checks.checkVariables(request.getVariablesBytes()))
                     .setLocal(request.getLocal())));
   }
 
@@ -222,10 +223,10 @@ public final class Commands {
             .setBroadcastSignal(
                 BroadcastSignal.newBuilder()
                     .setName(Checks.requireName("signalName", request.getSignalName()))
-                    .setVariables(Checks.checkVariables(request.getVariables()))));
+                    .setVariables(Checks.checkVariables(request.getVariablesBytes()))));
   }
 
-  public static Request completeUserTask(long userTaskKey, String variables, String action) {
+  public static Request completeUserTask(long userTaskKey, ByteString variables, String action) {
     return addressRequest(
         Request.newBuilder()
             .setCompleteUserTask(

@@ -133,7 +133,7 @@ public final class RepairRequests {
       for (Activation.ScopedVariables variables : activation.getVariablesList()) {
         Checks.checkLength("scopeId", variables.getScopeId());
         Checks.requireCondition(variables.getVariables().isValidUtf8(), "variables is not UTF-8");
-        Checks.checkVariables(variables.getVariables().toStringUtf8());
+        Checks.checkVariables(variables.getVariables());
       }
     }
   }
