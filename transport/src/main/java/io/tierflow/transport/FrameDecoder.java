@@ -18,9 +18,6 @@ import java.util.List;
  * bytes that have arrived: no length field causes an allocation.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
-  private static final ThreadLocal<byte[]> REUSED_BYTES =
-      ThreadLocal.withInitial(() -> new byte[FrameType.MAX_PAYLOAD_BYTES]);
-
   private boolean handshakeReceived;
   private boolean failed;
   private ByteString fragments = ByteString.EMPTY;
@@ -83,7 +80,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static byte[] copyPayload(ByteBuf payload) {
     int sizeBytes = payload.readableBytes();
     byte[] bytes =
-        sizeBytes > 0 && isRaftTag(payload.getByte(0)) ? new byte[sizeBytes] : REUSED_BYTES.get();
+        sizeBytes > 0 && isRaftTag(payload.getByte(0))
+            ? new byte[sizeBytes]
+            : FrameType.getScratchArray();
     payload.getBytes(0, bytes, 0, sizeBytes);
     return bytes;
   }

@@ -23,6 +23,9 @@ enum FrameType {
 
   private static final FrameType[] TYPES = values();
 
+  private static final ThreadLocal<byte[]> SCRATCH_ARRAYS =
+      ThreadLocal.withInitial(() -> new byte[MAX_PAYLOAD_BYTES]);
+
   private final int code;
 
   FrameType(int code) {
@@ -31,6 +34,11 @@ enum FrameType {
 
   void writeHeader(ByteBuf target, int payloadBytes) {
     target.writeByte(code).writeMedium(payloadBytes);
+  }
+
+  /** Returns the calling thread's array for one payload, which the next caller overwrites. */
+  static byte[] getScratchArray() {
+    return SCRATCH_ARRAYS.get();
   }
 
   static FrameType decodeType(int code) {

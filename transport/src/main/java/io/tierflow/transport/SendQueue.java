@@ -94,15 +94,15 @@ final class SendQueue {
 
   private static void writeEnvelope(ByteBuf buffer, Envelope envelope) {
     int sizeBytes = envelope.getSerializedSize();
-    FrameType.ENVELOPE.writeHeader(buffer, sizeBytes);
-    buffer.ensureWritable(sizeBytes);
+    // Protobuf's encoder for direct buffers takes longer for small fields than this copy does.
+    byte[] bytes = FrameType.getScratchArray();
     try {
-      envelope.writeTo(
-          CodedOutputStream.newInstance(buffer.nioBuffer(buffer.writerIndex(), sizeBytes)));
+      envelope.writeTo(CodedOutputStream.newInstance(bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    buffer.writerIndex(buffer.writerIndex() + sizeBytes);
+    FrameType.ENVELOPE.writeHeader(buffer, sizeBytes);
+    buffer.writeBytes(bytes, 0, sizeBytes);
   }
 
   private void writeFragment(ByteBuf buffer) {
