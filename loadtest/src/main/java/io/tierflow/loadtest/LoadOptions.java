@@ -1,7 +1,6 @@
 package io.tierflow.loadtest;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.loadtest.client.RetryPolicy;
 import io.tierflow.loadtest.load.LoadSettings;
 import io.tierflow.loadtest.load.PublishOptions;
@@ -213,9 +212,9 @@ public final class LoadOptions {
             slotDirectory));
   }
 
-  private PublishOptions createPublishOptions() throws IOException {
-    if (usesRest && (usesFeed || !credentials.readCredentials().equals(Credentials.PLAINTEXT))) {
-      throw new IllegalArgumentException("rest supports neither feed nor a cluster with TLS");
+  private PublishOptions createPublishOptions() {
+    if (usesRest && usesFeed) {
+      throw new IllegalArgumentException("--rest and --feed exclude each other");
     }
     PublishOptions.Api api = usesRest ? PublishOptions.Api.REST : PublishOptions.Api.GRPC;
     return new PublishOptions(

@@ -23,7 +23,7 @@ public final class GatewayDirectory implements AutoCloseable {
 
   final RetryPolicy retryPolicy;
   private final List<InetSocketAddress> addresses;
-  private final Credentials credentials;
+  final Credentials credentials;
   private final EventLoop probeLoop;
   private final Consumer<String> progress;
   private final AtomicIntegerArray upFlags;

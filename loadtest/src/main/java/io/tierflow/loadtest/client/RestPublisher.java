@@ -38,6 +38,7 @@ public final class RestPublisher {
       AttributeKey.valueOf(RestPublisher.class, "callback");
 
   private final InetSocketAddress address;
+  private final Credentials credentials;
   private final EventLoop loop;
   private final long timeoutMs;
   private final FixedChannelPool pool;
@@ -45,6 +46,7 @@ public final class RestPublisher {
   public RestPublisher(GatewayConnection connection, int portOffset) {
     InetSocketAddress grpcAddress = connection.directory.getAddress(connection.homeGateway);
     address = new InetSocketAddress(grpcAddress.getAddress(), grpcAddress.getPort() + portOffset);
+    credentials = connection.directory.credentials;
     loop = connection.loop;
     timeoutMs = connection.directory.retryPolicy.attemptTimeout().toMillis();
     pool =
@@ -53,6 +55,7 @@ public final class RestPublisher {
             new AbstractChannelPoolHandler() {
               @Override
               public void channelCreated(Channel channel) {
+                credentials.addTlsHandler(channel, address);
                 channel
                     .pipeline()
                     .addLast(
@@ -99,6 +102,7 @@ public final class RestPublisher {
         .set(HttpHeaderNames.HOST, address.getHostString() + ":" + address.getPort())
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, request.content().readableBytes());
+    credentials.addToken(request.headers());
     Future<?> timeout =
         loop.schedule(
             () -> {
