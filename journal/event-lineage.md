@@ -25,8 +25,22 @@ its checkpoint had closed by that timeline's end. A backup's cut is the start of
 - A cursor of an unknown timeline does not say where the histories parted. The timelines since the restore have skipped its checkpoint, so it is the end of the last one that began before it.
 - A source whose clocks were two hours ahead had used the checkpoints that its restored cluster took from the right time, which an existing test showed. A restored cluster now adds the time of its restore to its clock.
 
+## Events beyond the cursor
+
+A cursor stands for whole checkpoints, and events precede it by up to 5 s, or by a whole backlog. A cursor that only the cluster stores even goes back with it. Neither consumer learned what a restore had undone.
+
+| Option | Outcome |
+| --- | --- |
+| A gap for such consumers after every restart without tokens | Needs no state, but reports a restore after each reboot |
+| The newest page of each partition in the cursor | Small, but a new stream would replace a mark before it has checked it, so it would have to wait for all partitions first |
+| Read the tail of the topic or the file | Needs a further permission in Kafka, is approximate during a backlog, and fails for a pipe |
+| **The request has the last id of each slot** | Chosen. The index stored them already. The stream's first scan of a slot passes that page or reveals its absence, before any later event of the slot leaves |
+
+The other exports keep these ids and their cursor in a local file: the ids before the destination's write, and the cursor after it. The file is only evidence, and the cluster's cursor still chooses the start.
+So a lost or outdated file, or one of another cluster, changes nothing, and `delete-consumer` still restarts an export.
+
 ## Limits
 
-- The resolution is one checkpoint. A consumer that stopped within 5 s after copies of running nodes is not told about the events of those seconds. Only a lineage per partition in the cursor would tell it.
-- A cursor that only the cluster stores goes back with it. Nothing outside of the destination knows what was undone.
+- An export that has lost its state file before a restore has no record of what was undone.
+
 - The skip uses the median of the control group's clocks. If those were once far ahead, ids can repeat until that time; the detection does not depend on it.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tierflow.export.GrpcEventSource;
 import io.tierflow.export.JsonLinesSink;
 import io.tierflow.export.KafkaSink;
+import io.tierflow.export.TrackedSink;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.PostgresDatabase;
@@ -22,6 +23,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -67,6 +70,13 @@ final class ExportCommand implements Callable<Integer> {
   @Nullable Path kafkaConfig;
 
   @Option(
+      names = "--state-file",
+      paramLabel = "FILE",
+      description =
+          "Records what standard output or Kafka has received, so that a restarted export learns of a restore of the cluster. Default: one for each --consumer, --to and --address, in tierflow/exports under XDG_STATE_HOME or ~/.local/state.")
+  @Nullable Path stateFile;
+
+  @Option(
       names = "--retention",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -87,7 +97,9 @@ final class ExportCommand implements Callable<Integer> {
       new EventConsumer(
               consumer,
               new GrpcEventSource(client.openChannels()),
-              isDatabase ? createDatabaseSinks() : createStreamSinks(),
+              isDatabase
+                  ? createDatabaseSinks()
+                  : TrackedSink.createFactory(createStreamSinks(), getStateFile()),
               new EventConsumer.Timing(
                   isDatabase ? DATABASE_LINGER : Duration.ZERO, MAX_BACKOFF, IDLE_TIMEOUT))
           .copyEvents();
@@ -95,6 +107,22 @@ final class ExportCommand implements Callable<Integer> {
     } catch (PermanentFailureException | IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()));
     }
+  }
+
+  private Path getStateFile() {
+    if (stateFile != null) {
+      return stateFile;
+    }
+    String stateHome =
+        System.getenv()
+            .getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
+    String identity =
+        String.join(" ", consumer, destination, new TreeSet<>(connection.addresses).toString());
+    return Path.of(
+        stateHome,
+        "tierflow",
+        "exports",
+        UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString());
   }
 
   private EventSink.Factory createDatabaseSinks() {

@@ -115,6 +115,30 @@ class HistoryRulesTest {
         .hasMessageContaining("not restored from");
   }
 
+  /** The index of the empty cluster has such a cursor. */
+  @Test
+  void streamThatBeganBeforeARestoreMissesNoEventAfterIt() throws RefusalException {
+    runCheckpoints(3, 0);
+    Cursor cursor = Lineage.createCursor(state.getHeader(), 2);
+    EventRetention.recordRestore(state, 8, 40, 100_000);
+    runCheckpoints(2, 0);
+
+    Gap gap =
+        execute(
+                HistoryOperation.newBuilder()
+                    .setOpenGap(
+                        HistoryOperation.OpenGap.newBuilder()
+                            .setConsumer("sink")
+                            .setCause(Gap.Cause.EXPIRED)
+                            .setCursor(cursor)))
+            .getGap();
+
+    assertThat(gap.getCause()).isEqualTo(Gap.Cause.RESTORED);
+    assertThat(gap.getRestoredCheckpoint()).isEqualTo(40);
+    assertThat(gap.getCursor().getCheckpoint()).isEqualTo(2_000);
+    assertThat(openGapAfter(Lineage.createCursor(state.getHeader(), 2_000)).hasGap()).isFalse();
+  }
+
   @Test
   void cursorThatPrecedesEveryListedTimelineHasExpired() throws RefusalException {
     runCheckpoints(9, 0);

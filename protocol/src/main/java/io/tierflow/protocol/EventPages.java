@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The format of stored events. A transaction writes its events as pages, under its slot, its
@@ -30,6 +32,9 @@ public final class EventPages {
 
   private static final int KEY_BYTES = Short.BYTES + Byte.BYTES + 2 * Long.BYTES;
   private static final HexFormat HEX = HexFormat.of();
+
+  /** The slot, the checkpoint, the counter and the index within the page. */
+  private static final Pattern EVENT_ID = Pattern.compile("[0-3][0-9a-f]{31}");
 
   private EventPages() {}
 
@@ -80,6 +85,23 @@ public final class EventPages {
       events.add(event.build());
     }
     return events;
+  }
+
+  public static int parseSlot(String eventId) {
+    return HexFormat.fromHexDigits(eventId, 0, 4);
+  }
+
+  /** Returns the page of {@code eventId}, or nothing if that is not the id of an event. */
+  public static Optional<PagePosition> parseEventId(String eventId) {
+    if (!EVENT_ID.matcher(eventId).matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        PagePosition.newBuilder()
+            .setSlot(parseSlot(eventId))
+            .setCheckpoint(HexFormat.fromHexDigitsToLong(eventId, 4, 14))
+            .setCounter(HexFormat.fromHexDigitsToLong(eventId, 14, 27))
+            .build());
   }
 
   private static EventPage parsePage(ByteString value) {

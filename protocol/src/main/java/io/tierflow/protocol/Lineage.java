@@ -41,22 +41,29 @@ public final class Lineage {
         .build();
   }
 
+  /** Returns whether {@code cursor} is from this cluster, or from the source of its restore. */
+  public static boolean isRelatedCursor(MetadataOrBuilder metadata, Cursor cursor) {
+    return cursor.getClusterId() != 0
+        && (cursor.getClusterId() == metadata.getClusterId()
+            || cursor.getClusterId() == metadata.getHistory().getRestoredCut().getClusterId());
+  }
+
   /** An outdated copy of the metadata can deny a valid cursor, but accepts no invalid one. */
   public static boolean containsCursor(MetadataOrBuilder metadata, Cursor cursor) {
     int index = findTimelineIndex(metadata, cursor);
     return cursor.getClusterId() == metadata.getClusterId()
         && index >= 0
-        && cursor.getCheckpoint() >= 0
+        && cursor.getCheckpoint() >= metadata.getHistory().getRestoreCheckpoint()
         && cursor.getCheckpoint() <= getEndCheckpoint(metadata, index);
   }
 
   /**
    * Returns the last checkpoint that this history shares with that of {@code cursor}, or nothing if
-   * {@code metadata} no longer lists it. The cursor must be from this cluster, or from the one that
-   * it was restored from.
+   * {@code metadata} no longer lists it. Requires {@link #isRelatedCursor}.
    */
   public static OptionalLong findSharedCheckpoint(MetadataOrBuilder metadata, Cursor cursor) {
-    if (cursor.getClusterId() != metadata.getClusterId()) {
+    if (cursor.getClusterId() != metadata.getClusterId()
+        || cursor.getCheckpoint() < metadata.getHistory().getRestoreCheckpoint()) {
       return OptionalLong.of(metadata.getHistory().getRestoredCut().getCheckpoint());
     }
     int index = findTimelineIndex(metadata, cursor);
@@ -68,7 +75,9 @@ public final class Lineage {
         index = other;
       }
     }
-    return index < 0 ? OptionalLong.empty() : OptionalLong.of(getEndCheckpoint(metadata, index));
+    return index < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.min(cursor.getCheckpoint(), getEndCheckpoint(metadata, index)));
   }
 
   private static int findTimelineIndex(MetadataOrBuilder metadata, Cursor cursor) {

@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumers of events, compared with the pages in the partitions' committed entries. */
@@ -267,6 +268,51 @@ class EventSimulationTest {
         .isNotEmpty()
         .doesNotContainAnyElementsOf(
             abandoned.getPages().stream().map(page -> page.getPosition().getCheckpoint()).toList());
+  }
+
+  /**
+   * The consumer stops {@code checkpointCount} checkpoints after the copies. With 0, only the ids
+   * of its events reveal the restore.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 2"})
+  void consumerWithUndoneEventsLearnsOfARestoreOfAllDisks(
+      boolean storesCursor, int checkpointCount) {
+    Scenario scenario = new Scenario(10, 3, 2);
+    CommittedEvents abandoned = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    if (!storesCursor) {
+      consumer.resumeFromAcknowledgedCursor();
+    }
+    scenario.createRegister();
+    consumer.finishAndVerify(abandoned);
+    scenario.runForMillis(1_000);
+    long sharedCheckpoint = consumer.getCursor().getCheckpoint();
+    int sharedPageCount = consumer.getPageCount();
+    List<Machine> machines = scenario.cluster.getMachines();
+    List<MachineDisk> copies =
+        machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    scenario.createRegister();
+    scenario.runForMillis(1_000 + 5_000 * checkpointCount);
+    consumer.setPaused(true);
+    assertThat(consumer.getPageCount()).isGreaterThan(sharedPageCount);
+    assertThat(consumer.getCursor().getCheckpoint()).isEqualTo(sharedCheckpoint + checkpointCount);
+
+    machines.forEach(machine -> machine.stop(Termination.KILL));
+    machines.forEach(machine -> machine.getDisk().restoreFrom(copies.get(machine.getNodeId())));
+    scenario.runForMillis(1_000);
+    scenario.cluster.forgetHistory();
+    CommittedEvents restored = abandoned.copyUpTo(sharedCheckpoint);
+    scenario.cluster.addObserver(restored);
+    machines.forEach(Machine::start);
+    createRegistersForSeconds(scenario, 10);
+    consumer.setPaused(false);
+
+    consumer.finishAndVerify(restored);
+    assertThat(consumer.getGaps())
+        .map(Gap::getCause)
+        .containsExactly(Gap.Cause.NEW_CONSUMER, Gap.Cause.RESTORED);
+    assertThat(consumer.getGaps().getLast().getRestoredCheckpoint()).isEqualTo(sharedCheckpoint);
   }
 
   @Test

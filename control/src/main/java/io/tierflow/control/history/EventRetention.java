@@ -49,7 +49,8 @@ public final class EventRetention {
             Cursor.newBuilder().setClusterId(sourceClusterId).setCheckpoint(cutCheckpoint));
     long checkpoint = Math.max(header.getCheckpoint(), cutCheckpoint);
     header.setCheckpoint(Math.max(checkpoint, Lineage.computeUnusedCheckpoint(header, nowMillis)));
-    History.Builder history = header.getHistory().toBuilder();
+    History.Builder history =
+        header.getHistory().toBuilder().setRestoreCheckpoint(header.getCheckpoint());
     state.editHeader().setHistory(restartEvents(state, history));
   }
 

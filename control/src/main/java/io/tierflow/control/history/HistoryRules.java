@@ -139,17 +139,19 @@ public final class HistoryRules {
       throws RefusalException {
     MetadataOrBuilder metadata = state.getHeader();
     Gap.Builder gap = Gap.newBuilder().setCause(request.getCause());
-    if (request.getCause() == Gap.Cause.RESTORED) {
-      Cursor cursor = request.getCursor();
-      if (Lineage.containsCursor(metadata, cursor)) {
-        return;
-      }
+    Cursor cursor = request.getCursor();
+    if (request.hasCursor() && !Lineage.containsCursor(metadata, cursor)) {
       requireCondition(
-          cursor.getClusterId() == metadata.getClusterId()
-              || cursor.getClusterId() == metadata.getHistory().getRestoredCut().getClusterId(),
+          Lineage.isRelatedCursor(metadata, cursor),
           "the cursor is from a cluster that this one was not restored from");
       Lineage.findSharedCheckpoint(metadata, cursor)
-          .ifPresentOrElse(gap::setRestoredCheckpoint, () -> gap.setCause(Gap.Cause.EXPIRED));
+          .ifPresentOrElse(
+              shared -> gap.setCause(Gap.Cause.RESTORED).setRestoredCheckpoint(shared),
+              () -> gap.setCause(Gap.Cause.EXPIRED));
+    } else if (request.getHasUndoneEvent()) {
+      gap.setRestoredCheckpoint(cursor.getCheckpoint());
+    } else if (request.getCause() == Gap.Cause.RESTORED) {
+      return;
     }
     // After an expiry, some slots may have been read beyond the oldest retained event. The
     // snapshots must follow all that the consumer has, so that gap ends at the newest checkpoint.

@@ -3,6 +3,7 @@ package io.tierflow.gateway.event;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.Cursor;
@@ -20,6 +21,7 @@ import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistoryOperation.OpenGap;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.PagePosition;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.StoredPage;
 import java.util.ArrayList;
@@ -69,6 +71,9 @@ public final class EventReader {
   /** Over all slots. */
   private EventProgress minimum = EventProgress.getDefaultInstance();
 
+  /** Those of {@link ReadRequest#getLastEventIdsList}, until a gap has discarded them. */
+  private List<PagePosition> consumedPages = List.of();
+
   private long startCheckpoint;
   private @Nullable Gap queuedGap;
   private List<StoredPage> queuedPages = new ArrayList<>();
@@ -95,11 +100,19 @@ public final class EventReader {
       return;
     }
     Cursor after = request.hasAfter() ? request.getAfter() : findAcknowledgedCursor(metadata);
+    Cursor lastCursor = request.hasAfter() ? after : request.getLastCursor();
+    if (Lineage.isRelatedCursor(metadata, lastCursor)
+        && lastCursor.getCheckpoint() >= after.getCheckpoint()) {
+      consumedPages =
+          request.getLastEventIdsList().stream()
+              .flatMap(eventId -> EventPages.parseEventId(eventId).stream())
+              .toList();
+      after = Lineage.containsCursor(metadata, lastCursor) ? after : lastCursor;
+    }
     if (after.getClusterId() == 0) {
       openGap(OpenGap.newBuilder().setCause(Gap.Cause.NEW_CONSUMER));
     } else if (Lineage.containsCursor(metadata, after)) {
-      startCheckpoint = after.getCheckpoint();
-      progress = new SlotProgress(startCheckpoint);
+      startAfter(after.getCheckpoint());
     } else {
       openGap(OpenGap.newBuilder().setCause(Gap.Cause.RESTORED).setCursor(after));
     }
@@ -140,10 +153,16 @@ public final class EventReader {
       return;
     }
     if (cursor.hasExpired(answer)) {
-      openGap(OpenGap.newBuilder().setCause(Gap.Cause.EXPIRED));
+      openGap(createGapAtStart(Gap.Cause.EXPIRED));
       return;
     }
     boolean hasMore = cursor.applyAnswer(answer, progress, this::queuePage);
+    if (progress.hasUndonePage()) {
+      // A later event would replace the id that reveals the restore, before the gap is written.
+      queuedPages.clear();
+      openGap(createGapAtStart(Gap.Cause.RESTORED).setHasUndoneEvent(true));
+      return;
+    }
     hasProgressed = true;
     refreshes.removeIf(refresh ->
         answer.hasLiveProgress()
@@ -169,6 +188,15 @@ public final class EventReader {
 
   private Cursor createCursor(long checkpoint) {
     return Lineage.createCursor(readers.metadata.get(), checkpoint);
+  }
+
+  private void startAfter(long checkpoint) {
+    startCheckpoint = checkpoint;
+    progress = new SlotProgress(checkpoint, consumedPages);
+  }
+
+  private OpenGap.Builder createGapAtStart(Gap.Cause cause) {
+    return OpenGap.newBuilder().setCause(cause).setCursor(createCursor(startCheckpoint));
   }
 
   private void openGap(OpenGap.Builder operation) {
@@ -207,8 +235,10 @@ public final class EventReader {
     minimum = EventProgress.getDefaultInstance();
     queuedPages.clear();
     queuedBytes = 0;
-    startCheckpoint = gap.getCursor().getCheckpoint();
-    progress = new SlotProgress(startCheckpoint);
+    if (gap.getCause() != Gap.Cause.NEW_CONSUMER) {
+      consumedPages = List.of();
+    }
+    startAfter(gap.getCursor().getCheckpoint());
     cursorByPartition.clear();
     slotMap = List.of();
     sendQueries();
@@ -235,7 +265,7 @@ public final class EventReader {
     continueAfterGap();
     if (progress != null
         && startCheckpoint < readers.metadata.get().getHistory().getRestartCheckpoint()) {
-      openGap(OpenGap.newBuilder().setCause(Gap.Cause.EXPIRED));
+      openGap(createGapAtStart(Gap.Cause.EXPIRED));
     }
     if (progress != null && hasProgressed) {
       hasProgressed = false;

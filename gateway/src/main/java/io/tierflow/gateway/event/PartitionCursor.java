@@ -90,6 +90,7 @@ final class PartitionCursor {
     }
     for (int slot : answer.getScannedSlotsList()) {
       progress.advanceSlot(slot, answer.getScanProgress());
+      progress.finishScan(slot);
       liveSlots.set(slot);
     }
     answer.getMovedSlotsList().forEach(liveSlots::clear);

@@ -6,6 +6,9 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.EventProgress;
 import io.tierflow.protocol.schema.PagePosition;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * How far a reader has got in each slot. Every source sends a slot's pages without a hole, from no
@@ -19,8 +22,16 @@ final class SlotProgress {
 
   private final EventProgress[] progress = new EventProgress[Slots.COUNT];
 
+  /** The last pages that the consumer has from earlier streams, until this one reaches them. */
+  private final Map<Integer, PagePosition> expectedPageBySlot = new HashMap<>();
+
+  private boolean hasUndonePage;
+
   /** Starts after the events of {@code checkpoint}. */
-  SlotProgress(long checkpoint) {
+  SlotProgress(long checkpoint, List<PagePosition> consumedPages) {
+    consumedPages.stream()
+        .filter(page -> page.getCheckpoint() > checkpoint)
+        .forEach(page -> expectedPageBySlot.put(page.getSlot(), page));
     Arrays.fill(positions, PagePosition.getDefaultInstance());
     Arrays.fill(progress, EventProgress.newBuilder().setCheckpoint(checkpoint).build());
   }
@@ -50,7 +61,22 @@ final class SlotProgress {
       return false;
     }
     positions[slot] = page;
+    PagePosition expected = expectedPageBySlot.get(slot);
+    if (expected != null && EventPages.ORDER_IN_SLOT.compare(page, expected) >= 0) {
+      expectedPageBySlot.remove(slot);
+      hasUndonePage |= !page.equals(expected);
+    }
     return true;
+  }
+
+  /** Call it when every page that {@code slot} had at the start of the stream has been taken. */
+  void finishScan(int slot) {
+    hasUndonePage |= expectedPageBySlot.remove(slot) != null;
+  }
+
+  /** Returns whether a slot lacks a page that the consumer has, which only a restore can cause. */
+  boolean hasUndonePage() {
+    return hasUndonePage;
   }
 
   void advanceSlot(int slot, EventProgress reached) {

@@ -38,7 +38,6 @@ final class Deliveries {
   private static final long DRAINING_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long MAX_CANCELLED_NANOS = DAYS.toNanos(1);
   private static final long CHECK_TIMEOUT_MILLIS = 1_000;
-  private static final long REPORT_TIMEOUT_MILLIS = 10_000;
   static final int MAX_RUNNING_CHECKS = 64;
 
   /** A lease whose job was passed to a worker. */
@@ -150,16 +149,6 @@ final class Deliveries {
     deliveriesByJobKey.put(lease.getJobKey(), delivery);
     totalCount++;
     scheduleCheck(delivery);
-  }
-
-  /** The delivery does not wait for this command, because only the job's events need it. */
-  void reportWorker(Lease lease, String name) {
-    UpdateJob.Builder update =
-        UpdateJob.newBuilder()
-            .setJobKey(lease.getJobKey())
-            .setLeaseId(lease.getLeaseId())
-            .setWorker(name);
-    host.submitCommand(Request.newBuilder().setUpdateJob(update), REPORT_TIMEOUT_MILLIS, _ -> {});
   }
 
   /** The partition has said that {@code lease} has ended. */

@@ -241,7 +241,7 @@ final class PollWorker extends Worker {
   private void finishPoll(List<LeasedJob> jobs) {
     subscription.polling.changeActivity(this, jobs.size());
     close();
-    host.deferCallback(() -> receiver.onJobs(jobs));
+    WorkerReport.deliverJobs(host, this, jobs, receiver::onUnconfirmedBacklog);
   }
 
   @Override

@@ -66,7 +66,7 @@ final class StreamWorker extends Worker {
       unfinishedCount++;
       subscription.streaming.recordJobStart(this);
       subscription.updateCapacity(this);
-      host.deferCallback(() -> receiver.onJobs(jobs));
+      WorkerReport.deliverJobs(host, this, jobs, () -> {});
     }
   }
 

@@ -396,9 +396,6 @@ final class Subscription {
     List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs, worker);
     for (LeasedJob job : jobs) {
       broker.deliveries.addDelivery(job.getLease(), worker);
-      if (job.getRecordsWorker()) {
-        broker.deliveries.reportWorker(job.getLease(), worker.receiver.getWorkerName());
-      }
     }
     return jobs;
   }

@@ -70,6 +70,11 @@ public final class FakeJobs {
 
   public final Set<Long> confirmedLeaseIds = ConcurrentHashMap.newKeySet();
 
+  public final Map<Long, String> workerByJobKey = new ConcurrentHashMap<>();
+
+  /** Whether the jobs have events. */
+  public boolean recordsWorker;
+
   private final FakeCluster cluster;
   private final Supplier<Long> clockMillis;
   private final Map<Long, Job> jobsByKey = new LinkedHashMap<>();
@@ -262,6 +267,7 @@ public final class FakeJobs {
                     .setElementInstanceKey(job.key)
                     .setElementId("task")
                     .setRetries(3)
+                    .setRecordsWorker(recordsWorker)
                     .setVariables(job.variables)));
     registration.lastLeaseSequence = registration.eventSequence;
   }
@@ -283,6 +289,9 @@ public final class FakeJobs {
     if (request.hasUpdateJob() && !request.hasRequestId()) {
       if (request.getUpdateJob().getConfirmDelivery()) {
         confirmedLeaseIds.add(request.getUpdateJob().getLeaseId());
+      }
+      if (!request.getUpdateJob().getWorker().isEmpty()) {
+        workerByJobKey.put(request.getUpdateJob().getJobKey(), request.getUpdateJob().getWorker());
       }
       return jobsByKey.containsKey(request.getUpdateJob().getJobKey())
           ? Response.Status.OK

@@ -18,6 +18,7 @@ import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
 import io.tierflow.protocol.event.Resolved;
 import java.io.IOException;
@@ -88,6 +89,11 @@ public final class IndexSink implements EventSink {
   @Override
   public Cursor getCursor() {
     return cursor;
+  }
+
+  @Override
+  public void describeContent(ReadRequest.Builder request) {
+    request.addAllLastEventIds(positions.getEventIds());
   }
 
   @Override

@@ -33,6 +33,10 @@ final class SlotPositions {
     }
   }
 
+  List<String> getEventIds() {
+    return Arrays.stream(eventIds).filter(eventId -> !eventId.isEmpty()).toList();
+  }
+
   /** Returns false if the event has been applied. */
   boolean advancePosition(Event event) {
     int slot = Keys.getSlot(event.getInstanceKey());

@@ -84,6 +84,7 @@ public final class EventConsumer {
     Cursor storedCursor = sink.getCursor();
     Cursor cursor = storedCursor == null ? writtenCursor : storedCursor;
     ReadRequest.Builder request = ReadRequest.newBuilder().setConsumer(name);
+    sink.describeContent(request);
     return (cursor == null ? request : request.setAfter(cursor)).build();
   }
 

@@ -1,6 +1,7 @@
 package io.tierflow.history.stream;
 
 import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.util.List;
@@ -13,6 +14,9 @@ public interface EventSink extends AutoCloseable {
    * null if the destination stores none, so that the cluster's copy applies.
    */
   @Nullable Cursor getCursor();
+
+  /** Adds to {@code request} what the destination has, which lets the cluster detect a restore. */
+  default void describeContent(ReadRequest.Builder request) {}
 
   /**
    * Returns once the destination has all of {@code responses}. After a failure it may have any

@@ -204,6 +204,7 @@ class ExportTest {
                   "export",
                   "--consumer=" + name,
                   "--to=" + destination,
+                  "--state-file=" + directory.resolve(name + ".state"),
                   "--address=" + String.join(",", cluster.cluster.getAddresses().reversed()))
               .redirectOutput(
                   Files.createTempFile(directory, exports.size() + name, ".jsonl").toFile())

@@ -24,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,8 @@ public final class SimulatedConsumer {
   private @Nullable Repair pendingRepair;
   private @Nullable Stream stream;
   private Cursor cursor = Cursor.getDefaultInstance();
+  private final Map<Integer, String> lastEventIdBySlot = new TreeMap<>();
+  private boolean storesCursor = true;
   private boolean isPaused;
   private boolean restartsAtRandom = true;
 
@@ -70,6 +74,15 @@ public final class SimulatedConsumer {
 
   public void disableRestarts() {
     restartsAtRandom = false;
+  }
+
+  /** Like an export to Kafka that restarts for each stream. */
+  public void resumeFromAcknowledgedCursor() {
+    storesCursor = false;
+  }
+
+  public Cursor getCursor() {
+    return cursor;
   }
 
   public List<Gap> getGaps() {
@@ -145,6 +158,12 @@ public final class SimulatedConsumer {
     }
   }
 
+  private ReadRequest createRequest() {
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder().setConsumer(name).addAllLastEventIds(lastEventIdBySlot.values());
+    return (storesCursor ? request.setAfter(cursor) : request.setLastCursor(cursor)).build();
+  }
+
   private void closeStream() {
     Stream closed = stream;
     stream = null;
@@ -157,6 +176,7 @@ public final class SimulatedConsumer {
     gaps.add(gap);
     if (gap.getCause() == Gap.Cause.RESTORED) {
       deliveries.keySet().removeIf(page -> page.getCheckpoint() > gap.getRestoredCheckpoint());
+      lastEventIdBySlot.clear();
       repairs.removeIf(repair -> repair.checkpoint() > gap.getRestoredCheckpoint());
     }
     omissions.add(new Omission(cursor.getCheckpoint(), gap.getCursor().getCheckpoint()));
@@ -167,6 +187,8 @@ public final class SimulatedConsumer {
   private void applyPage(StoredPage page) {
     deliveries.putIfAbsent(page.getPosition(), new Delivery(page, cursor.getCheckpoint()));
     for (Event event : EventPages.decodeEvents(page)) {
+      lastEventIdBySlot.merge(
+          page.getPosition().getSlot(), event.getId(), BinaryOperator.maxBy(String::compareTo));
       if (pendingRepair != null && event.hasInstance()) {
         pendingRepair.instanceKeys().add(event.getInstanceKey());
       }
@@ -176,7 +198,7 @@ public final class SimulatedConsumer {
   private final class Stream implements EventReader.Listener {
     final RunningNode node;
     final Map<Integer, PagePosition> lastPositionBySlot = new HashMap<>();
-    final ReadRequest request = ReadRequest.newBuilder().setConsumer(name).setAfter(cursor).build();
+    final ReadRequest request = createRequest();
     EventReader reader;
     long lastBatchNanos = cluster.getScheduler().getNowNanos();
 
@@ -198,6 +220,8 @@ public final class SimulatedConsumer {
       Cursor previousCursor = cursor;
       if (batch.gap() != null) {
         applyGap(batch.gap());
+        // A stream repeats what the consumer has discarded.
+        lastPositionBySlot.values().removeIf(page -> !deliveries.containsKey(page));
       }
       for (StoredPage page : batch.pages()) {
         PagePosition last =

@@ -1,0 +1,6 @@
+# A job's event lacked its worker
+
+- **Found by** a run with three kills and a resize: 4 of 76,383 completed jobs had no `worker`.
+- **Cause.** The gateway sent the name beside the delivery. A kill lost or delayed that command, and the result came first through another gateway.
+- **Fix.** A job with events is delivered after its partition has stored the name. See [the options](../event-log.md#a-jobs-worker).
+- **Test.** `WorkerReportTest`.
