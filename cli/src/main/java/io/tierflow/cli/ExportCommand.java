@@ -47,6 +47,9 @@ final class ExportCommand implements Callable<Integer> {
   /** A database writes less per event in larger transactions. */
   private static final Duration DATABASE_LINGER = Duration.ofMillis(500);
 
+  /** The partitions answer at about the same time, and then share one flush. */
+  private static final Duration STREAM_LINGER = Duration.ofMillis(20);
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Option(
@@ -101,7 +104,7 @@ final class ExportCommand implements Callable<Integer> {
                   ? createDatabaseSinks()
                   : TrackedSink.createFactory(createStreamSinks(), getStateFile()),
               new EventConsumer.Timing(
-                  isDatabase ? DATABASE_LINGER : Duration.ZERO, MAX_BACKOFF, IDLE_TIMEOUT))
+                  isDatabase ? DATABASE_LINGER : STREAM_LINGER, MAX_BACKOFF, IDLE_TIMEOUT))
           .copyEvents();
       return 0;
     } catch (PermanentFailureException | IllegalArgumentException e) {

@@ -8,6 +8,8 @@ import com.google.protobuf.util.JsonFormat;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.ReadResponse;
+import java.io.UncheckedIOException;
+import java.util.List;
 
 /** The exported form: protobuf's standard JSON on one line, in which 64-bit numbers are strings. */
 final class EventJson {
@@ -16,16 +18,21 @@ final class EventJson {
 
   private EventJson() {}
 
-  static byte[] encodeEvent(Event event) throws InvalidProtocolBufferException {
-    return encodeMessage(event);
+  /** Uses all cores, because one encodes only about 300,000 events a second. */
+  static List<byte[]> encodeEvents(List<Event> events) {
+    return events.parallelStream().map(EventJson::encodeMessage).toList();
   }
 
   /** Returns an object whose only property is {@code gap}, which no event has. */
-  static byte[] encodeGap(Gap gap) throws InvalidProtocolBufferException {
+  static byte[] encodeGap(Gap gap) {
     return encodeMessage(ReadResponse.newBuilder().setGap(gap).build());
   }
 
-  private static byte[] encodeMessage(Message message) throws InvalidProtocolBufferException {
-    return PRINTER.print(message).getBytes(UTF_8);
+  private static byte[] encodeMessage(Message message) {
+    try {
+      return PRINTER.print(message).getBytes(UTF_8);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

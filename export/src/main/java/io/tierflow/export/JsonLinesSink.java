@@ -3,7 +3,6 @@ package io.tierflow.export;
 import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
-import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -53,8 +52,8 @@ public final class JsonLinesSink implements EventSink {
         lines.write(EventJson.encodeGap(response.getGap()));
         lines.write('\n');
       }
-      for (Event event : response.getEventsList()) {
-        lines.write(EventJson.encodeEvent(event));
+      for (byte[] event : EventJson.encodeEvents(response.getEventsList())) {
+        lines.write(event);
         lines.write('\n');
       }
     }

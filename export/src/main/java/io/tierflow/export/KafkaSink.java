@@ -10,6 +10,7 @@ import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -101,9 +102,10 @@ public final class KafkaSink implements EventSink {
                     topic, partition.partition(), null, EventJson.encodeGap(response.getGap())));
           }
         }
+        Iterator<byte[]> values = EventJson.encodeEvents(response.getEventsList()).iterator();
         for (Event event : response.getEventsList()) {
           byte[] key = Long.toString(event.getRootInstanceKey()).getBytes(UTF_8);
-          var record = new ProducerRecord<>(topic, key, EventJson.encodeEvent(event));
+          var record = new ProducerRecord<>(topic, key, values.next());
           record.headers().add("id", event.getId().getBytes(UTF_8));
           sendRecord(record);
         }

@@ -2,6 +2,7 @@ package io.tierflow.history.index;
 
 import static io.tierflow.history.store.Column.CHECKPOINT;
 import static io.tierflow.history.store.Column.CLUSTER_ID;
+import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.RESOLVED_TIME;
 import static io.tierflow.history.store.Column.TIMELINE_ID;
 import static io.tierflow.history.store.Column.USED_BYTES;
@@ -35,6 +36,7 @@ public final class IndexSink implements EventSink {
   private final Gaps gaps;
   private final SlotPositions positions = new SlotPositions();
   private long writerEpoch;
+  private boolean mayLackSearchIndexes;
   private Cursor cursor = Cursor.getDefaultInstance();
 
   private IndexSink(Database database, RetentionLimits limits) throws SQLException {
@@ -43,6 +45,7 @@ public final class IndexSink implements EventSink {
     this.limits = limits;
     this.tables = new Tables(session);
     this.gaps = new Gaps(tables);
+    this.mayLackSearchIndexes = database.defersSearchIndexes();
   }
 
   /**
@@ -76,6 +79,7 @@ public final class IndexSink implements EventSink {
       for (Table table : Table.values()) {
         Schema.createTable(database, session, table);
       }
+      Schema.createTokenView(session);
     } else if (version != Schema.VERSION) {
       throw new PermanentFailureException(
           "The index has format version %d, but this release reads %d. Use the release that wrote it"
@@ -91,6 +95,18 @@ public final class IndexSink implements EventSink {
     return cursor;
   }
 
+  /** A page that several staged batches change is written once. */
+  @Override
+  public void stageResponses(List<ReadResponse> responses) throws IOException {
+    try {
+      beginTransaction();
+      applyResponses(responses);
+      tables.flushChanges();
+    } catch (SQLException e) {
+      throw wrapFailure(e);
+    }
+  }
+
   @Override
   public void describeContent(ReadRequest.Builder request) {
     request.addAllLastEventIds(positions.getEventIds());
@@ -101,8 +117,15 @@ public final class IndexSink implements EventSink {
     try {
       beginTransaction();
       applyResponses(responses);
+      Row status = tables.getStatus();
+      boolean isLoaded =
+          status.getNumber(IS_RESYNCHRONIZING) == 0 && status.getValue(RESOLVED_TIME) != null;
       commitTransaction();
       applyRetention();
+      if (isLoaded && mayLackSearchIndexes) {
+        Schema.createSearchIndexes(database, session);
+        mayLackSearchIndexes = false;
+      }
     } catch (SQLException e) {
       throw wrapFailure(e);
     }

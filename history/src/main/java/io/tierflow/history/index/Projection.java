@@ -2,7 +2,6 @@ package io.tierflow.history.index;
 
 import static io.tierflow.history.store.Column.ACTIVATED_ELEMENT_IDS;
 import static io.tierflow.history.store.Column.ACTIVATION_TIME;
-import static io.tierflow.history.store.Column.ACTIVE_COUNT;
 import static io.tierflow.history.store.Column.ASSIGNEE;
 import static io.tierflow.history.store.Column.BATCH_KEY;
 import static io.tierflow.history.store.Column.BUSINESS_ID;
@@ -121,20 +120,17 @@ final class Projection {
   private void prefetchRows(List<Event> events, List<@Nullable Target> targets)
       throws SQLException {
     Set<Long> instanceKeys = new HashSet<>();
-    Set<Long> tokenOwnerKeys = new HashSet<>();
     Map<Table, Set<RowId>> idsByTable = new EnumMap<>(Table.class);
     for (int index = 0; index < events.size(); index++) {
       long instanceKey = events.get(index).getInstanceKey();
       Target target = targets.get(index);
       instanceKeys.add(instanceKey);
-      if (target == null) {
-        tokenOwnerKeys.add(instanceKey);
-      } else {
+      if (target != null) {
         idsByTable.computeIfAbsent(target.table(), _ -> new HashSet<>()).add(target.id());
       }
     }
     rows.loadOwners(Table.INSTANCE, instanceKeys);
-    rows.loadOwners(Table.TOKEN, tokenOwnerKeys);
+    tables.getTokenSets().loadSets(rows.getLoadedRows(Table.INSTANCE));
     for (var entry : idsByTable.entrySet()) {
       rows.loadRows(entry.getKey(), entry.getValue());
     }
@@ -206,30 +202,16 @@ final class Projection {
         .setNumber(VERSION, instance.getDefinitionVersion())
         .setText(VERSION_TAG, instance.getVersionTag())
         .setText(NAME, instance.getProcessName());
-    for (Row token : rows.getRows(Table.TOKEN, event.getInstanceKey())) {
-      if (hasEnded || event.getIsSnapshot()) {
-        rows.deleteRow(token);
-      } else {
-        token.setNumber(DEFINITION_KEY, event.getDefinitionKey());
-      }
+    if (hasEnded || event.getIsSnapshot()) {
+      TokenSets.clearTokens(row);
+    } else {
+      tables.getTokenSets().addTokens(row, Map.of());
     }
   }
 
   private void applyTokens(Event event, Row instance) throws SQLException {
-    if (instance.getValue(END_TIME) != null) {
-      return;
-    }
-    for (var delta : event.getTokens().getDeltasMap().entrySet()) {
-      RowId id = new RowId(event.getInstanceKey(), StoredText.hashText(delta.getKey()));
-      Row token =
-          rows.getOrCreateRow(Table.TOKEN, id)
-              .setNumber(DEFINITION_KEY, instance.getNumber(DEFINITION_KEY))
-              .setText(ELEMENT_ID, delta.getKey())
-              .addNumber(ACTIVE_COUNT, delta.getValue());
-      // The count can be negative only between a gap and the instance's snapshot.
-      if (token.getNumber(ACTIVE_COUNT) <= 0) {
-        rows.deleteRow(token);
-      }
+    if (instance.getValue(END_TIME) == null) {
+      tables.getTokenSets().addTokens(instance, event.getTokens().getDeltasMap());
     }
   }
 

@@ -9,27 +9,37 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.event.Event;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.StringTokenizer;
 
 /**
  * The last applied event of each slot. It is written in the transaction that applies the event, so
- * each event is applied once although the stream repeats all that follow the cursor.
+ * each event is applied once although the stream repeats all that follow the cursor. Thousands
+ * change in each transaction, so the table is a log of such changes, which a full copy replaces.
  */
 final class SlotPositions {
+  private static final int MAX_LOGGED_COUNT = 8 * Slots.COUNT;
+
   private final String[] eventIds = new String[Slots.COUNT];
   private final BitSet changedSlots = new BitSet();
+  private long nextSequenceNumber;
+  private long loggedCount;
 
   SlotPositions() {
     Arrays.fill(eventIds, "");
   }
 
   void loadPositions(Session session) throws SQLException {
-    for (Row row : session.queryRows(Table.POSITION, Sql.createSql(""))) {
-      eventIds[(int) row.getKey()] = row.getText(Column.EVENT_ID);
+    for (Row row : session.queryRows(Table.POSITION, Sql.createSql("ORDER BY 1"))) {
+      for (StringTokenizer words = new StringTokenizer(row.getText(Column.EVENT_IDS));
+          words.hasMoreTokens();
+          loggedCount++) {
+        int slot = Integer.parseInt(words.nextToken());
+        eventIds[slot] = words.nextToken();
+      }
+      nextSequenceNumber = row.getKey() + 1;
     }
   }
 
@@ -50,23 +60,30 @@ final class SlotPositions {
 
   /** The stream repeats what a restore has not undone, and may reuse ids of what it has. */
   void clearPositions() {
-    for (int slot = 0; slot < Slots.COUNT; slot++) {
-      if (!eventIds[slot].isEmpty()) {
-        eventIds[slot] = "";
-        changedSlots.set(slot);
-      }
-    }
+    Arrays.fill(eventIds, "");
+    loggedCount = MAX_LOGGED_COUNT;
   }
 
   void writeChanges(Session session) throws SQLException {
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    changedSlots.stream()
-        .forEach(slot -> rows.add(Arrays.<@Nullable Object>asList((long) slot, eventIds[slot])));
-    session.executeBatch(
-        "INSERT INTO "
-            + Table.POSITION
-            + " VALUES (?, ?) ON CONFLICT (slot) DO UPDATE SET event_id = excluded.event_id",
-        rows);
+    if (loggedCount >= MAX_LOGGED_COUNT) {
+      session.executeUpdate(Sql.formatSql("DELETE FROM %s", Table.POSITION));
+      loggedCount = 0;
+      changedSlots.set(0, Slots.COUNT);
+    }
+    StringBuilder text = new StringBuilder();
+    for (int slot : changedSlots.stream().toArray()) {
+      if (!eventIds[slot].isEmpty()) {
+        text.append(slot).append(' ').append(eventIds[slot]).append(' ');
+        loggedCount++;
+      }
+    }
     changedSlots.clear();
+    if (!text.isEmpty()) {
+      session.executeUpdate(
+          Sql.createSql(
+              "INSERT INTO " + Table.POSITION + " VALUES (?, ?)",
+              nextSequenceNumber++,
+              text.toString()));
+    }
   }
 }

@@ -40,10 +40,18 @@ final class Tables {
 
   private final Session session;
   private final RowCache rows;
+  private final TokenSets tokenSets;
+
+  private long unflushedBytes;
 
   Tables(Session session) {
     this.session = session;
     this.rows = new RowCache(session);
+    this.tokenSets = new TokenSets(rows);
+  }
+
+  TokenSets getTokenSets() {
+    return tokenSets;
   }
 
   RowCache getRows() {
@@ -67,6 +75,12 @@ final class Tables {
       regroupElements(instance.stored(), instance.current());
     }
     for (Table table : Table.values()) {
+      if (table == Table.TOKEN_SET) {
+        tokenSets.applyCounts();
+      } else if (table == Table.STATUS) {
+        getStatus().addNumber(USED_BYTES, unflushedBytes);
+        unflushedBytes = 0;
+      }
       rows.flushTable(table, this::countRow);
     }
   }
@@ -120,17 +134,18 @@ final class Tables {
   }
 
   private void countRow(Row row, int sign) throws SQLException {
-    if (row.getTable().getOwnerColumn() != INSTANCE_KEY) {
+    if (!row.getTable().countsBytes()) {
       return;
     }
-    getStatus().addNumber(USED_BYTES, sign * row.estimateBytes());
+    unflushedBytes += sign * row.estimateBytes();
     switch (row.getTable()) {
-      case TOKEN ->
+      case TOKEN_SET ->
           rows.getOrCreateRow(
                   Table.ELEMENT_TOTAL, new RowId(row.getNumber(DEFINITION_KEY), row.getKey()))
               .setText(ELEMENT_ID, row.getText(ELEMENT_ID))
-              .addNumber(INSTANCE_COUNT, sign)
-              .addNumber(ACTIVE_COUNT, sign * row.getNumber(ACTIVE_COUNT));
+              .addNumber(INSTANCE_COUNT, sign * row.getNumber(INSTANCE_COUNT))
+              .addNumber(
+                  ACTIVE_COUNT, sign * row.getNumber(INSTANCE_COUNT) * row.getNumber(ACTIVE_COUNT));
       case ELEMENT -> countElement(row, sign);
       case INCIDENT -> countIncident(row, sign);
       case INSTANCE -> countInstance(row, sign);
@@ -193,6 +208,7 @@ final class Tables {
   }
 
   private void countInstance(Row instance, int sign) throws SQLException {
+    tokenSets.countInstance(instance, sign);
     String state = instance.getText(STATE);
     long level = instance.getNumber(LEVEL);
     long incidentCount = Math.min(instance.getNumber(INCIDENT_COUNT), 1);

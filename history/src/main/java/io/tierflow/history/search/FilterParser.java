@@ -143,7 +143,7 @@ final class FilterParser {
                   "element_hash IN (SELECT element_hash FROM %s WHERE %s)",
                   Table.ELEMENT_TOTAL, idTest);
       conditions.add(
-          createRelation(Table.TOKEN, Column.INSTANCE_KEY, Column.INSTANCE_KEY, test, onlyId));
+          createRelation(Table.TOKEN_VIEW, Column.INSTANCE_KEY, Column.INSTANCE_KEY, test, onlyId));
     } else if (id != null || state != null || hasIncident != null) {
       Sql incidentTest =
           hasIncident == null
@@ -188,7 +188,7 @@ final class FilterParser {
             && Boolean.FALSE.equals(operators.takeBoolean("$exists"));
     raiseLevel(Entity.VARIABLE);
     Sql test = isAbsent ? nameTest : Sql.joinWithAnd(List.of(nameTest, valueTest));
-    Condition exists = createRelation(Table.VARIABLE, column, itemColumn, test, null);
+    Condition exists = createRelation(Table.VARIABLE.toString(), column, itemColumn, test, null);
     return isAbsent ? exists.negateCondition() : exists;
   }
 
@@ -207,7 +207,11 @@ final class FilterParser {
   private Condition requireRow(Entity related, List<Sql> tests) {
     raiseLevel(related);
     return createRelation(
-        related.getTable(), Column.INSTANCE_KEY, Column.INSTANCE_KEY, Sql.joinWithAnd(tests), null);
+        related.getTable().toString(),
+        Column.INSTANCE_KEY,
+        Column.INSTANCE_KEY,
+        Sql.joinWithAnd(tests),
+        null);
   }
 
   private void raiseLevel(Entity related) {
@@ -218,7 +222,7 @@ final class FilterParser {
 
   /** Returns the condition that a row of {@code table} belongs to the item and passes the test. */
   private Condition createRelation(
-      Table table, Column column, Column itemColumn, Sql test, @Nullable String activeElementId) {
+      String table, Column column, Column itemColumn, Sql test, @Nullable String activeElementId) {
     Sql candidates = formatSql("%s WHERE %s", table, test);
     return new Condition(
         formatSql(

@@ -80,7 +80,7 @@ final class Totals {
     Sql active =
         isDefinition && filter.readsOnly(ELEMENT_GROUP)
             ? formatSql("%s WHERE %s AND %s", TOKEN_TOTALS, scope, filter.toSql())
-            : formatSql("%s AS counted WHERE %s", Table.TOKEN, rowTest);
+            : formatSql("%s AS counted WHERE %s", Table.TOKEN_VIEW, rowTest);
     Sql ended =
         isDefinition && filter.readsOnly(Set.of(Column.STATE))
             ? formatSql(

@@ -29,6 +29,8 @@ public enum Column {
   TAGS(Type.NULLABLE_TEXT),
   PARENT_INSTANCE_KEY(Type.NULLABLE_NUMBER),
   PARENT_ELEMENT_INSTANCE_KEY(Type.NULLABLE_NUMBER),
+  /** Names the instance's rows of {@link Table#TOKEN_SET}. Null if no element is active. */
+  TOKEN_SET_HASH(Type.NULLABLE_NUMBER),
   /** The number of active incidents. */
   INCIDENT_COUNT(Type.NUMBER),
   /** 1 if a gap or retention has removed some of the instance's history, or else 0. */
@@ -85,8 +87,9 @@ public enum Column {
   COMPLETED_COUNT(Type.NUMBER),
   TERMINATED_COUNT(Type.NUMBER),
 
-  SLOT(Type.NUMBER),
-  EVENT_ID(Type.TEXT),
+  SEQUENCE_NUMBER(Type.NUMBER),
+  /** Pairs of a slot and an event id, all separated by spaces. */
+  EVENT_IDS(Type.TEXT),
 
   FORMAT_VERSION(Type.NUMBER),
   /** Each writer increments it when it connects, which ends the previous one. */
@@ -101,7 +104,7 @@ public enum Column {
   IS_RESYNCHRONIZING(Type.NUMBER),
   /** Entities that ended at or before this time may be missing. */
   TRUNCATION_TIME(Type.NULLABLE_NUMBER),
-  /** The sum of {@link Row#estimateBytes} over all rows of instances. */
+  /** The sum of {@link Row#estimateBytes} over the tables that {@link Table#countsBytes}. */
   USED_BYTES(Type.NUMBER),
   /** 1 while the running instances alone exceed the size limit, or else 0. */
   IS_FULL(Type.NUMBER);

@@ -16,6 +16,9 @@ public interface Database {
   /** Bounds the size of the database's log. The writer calls it between transactions. */
   void limitLog(Session writer) throws SQLException;
 
+  /** Returns whether a new index gets its search indexes only after the running instances. */
+  boolean defersSearchIndexes();
+
   boolean isTimeout(SQLException failure);
 
   /** Returns a type of unlimited length that compares UTF-8 bytes. */

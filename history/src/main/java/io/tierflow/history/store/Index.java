@@ -16,6 +16,7 @@ import static io.tierflow.history.store.Column.SCOPE_KEY;
 import static io.tierflow.history.store.Column.START_TIME;
 import static io.tierflow.history.store.Column.STATE;
 import static io.tierflow.history.store.Column.TAGS;
+import static io.tierflow.history.store.Column.TOKEN_SET_HASH;
 import static io.tierflow.history.store.Column.UPDATE_TIME;
 import static io.tierflow.history.store.Column.USER_TASK_KEY;
 import static io.tierflow.history.store.Column.VARIABLE_KEY;
@@ -34,7 +35,8 @@ import java.util.stream.Stream;
 public record Index(Table table, List<Column> columns, String predicate) {
   private static final Map<Table, List<Index>> INDEXES_BY_TABLE =
       Stream.of(
-              createIndex(Table.TOKEN, ELEMENT_HASH),
+              createIndex(Table.TOKEN_SET, ELEMENT_HASH),
+              createIndex(Table.INSTANCE, TOKEN_SET_HASH),
               createIndex(Table.INSTANCE, START_TIME),
               createIndex(Table.INSTANCE, STATE, START_TIME),
               createIndex(Table.INSTANCE, DEFINITION_KEY, START_TIME),
@@ -74,6 +76,11 @@ public record Index(Table table, List<Column> columns, String predicate) {
 
   public static List<Index> getIndexes(Table table) {
     return INDEXES_BY_TABLE.getOrDefault(table, List.of());
+  }
+
+  /** The writer's own deletions need the other indexes. */
+  boolean isOnlyForSearches() {
+    return columns.getFirst() != END_TIME && columns.getFirst() != SCOPE_KEY;
   }
 
   public static boolean isPrefixIndexed(Column column) {

@@ -78,6 +78,12 @@ public final class PostgresDatabase implements Database {
   @Override
   public void limitLog(Session writer) {}
 
+  /** Without a size limit, creating one could outlast the writer's timeout. */
+  @Override
+  public boolean defersSearchIndexes() {
+    return false;
+  }
+
   @Override
   public boolean isTimeout(SQLException failure) {
     return PSQLState.QUERY_CANCELED.getState().equals(failure.getSQLState());

@@ -52,7 +52,7 @@ public final class Row {
   }
 
   public @Nullable Object getValue(Column column) {
-    return values.get(table.getColumns().indexOf(column));
+    return values.get(table.getColumnIndex(column));
   }
 
   public long getNumber(Column column) {
@@ -87,7 +87,7 @@ public final class Row {
   }
 
   private Row setValue(Column column, @Nullable Object value) {
-    values.set(table.getColumns().indexOf(column), value);
+    values.set(table.getColumnIndex(column), value);
     return this;
   }
 

@@ -1,5 +1,7 @@
 package io.tierflow.history.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,7 @@ public final class RowCache {
   }
 
   private static final class Owner {
-    final Map<Long, Entry> entries = new HashMap<>();
+    final Map<Long, Entry> entries = HashMap.newHashMap(1);
 
     /** The database has no row of this owner that {@code entries} lacks. */
     boolean isComplete;
@@ -51,8 +52,7 @@ public final class RowCache {
 
   private final Session session;
 
-  /** Sorted, so that consecutive statements touch adjacent pages. */
-  private final Map<Table, TreeMap<Long, Owner>> ownersByTable = new EnumMap<>(Table.class);
+  private final Map<Table, Map<Long, Owner>> ownersByTable = new EnumMap<>(Table.class);
 
   public RowCache(Session session) {
     this.session = session;
@@ -113,6 +113,14 @@ public final class RowCache {
         .toList();
   }
 
+  public List<Row> getLoadedRows(Table table) {
+    return ownersByTable.getOrDefault(table, Map.of()).values().stream()
+        .flatMap(owner -> owner.entries.values().stream())
+        .map(entry -> entry.current)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   public @Nullable Row findRow(Table table, RowId id) throws SQLException {
     return getEntry(table, id).current;
   }
@@ -132,7 +140,7 @@ public final class RowCache {
   /** Returns the stored rows of {@code table} that are deleted or have another {@code column}. */
   public List<Update> findUpdates(Table table, Column column) {
     List<Update> updates = new ArrayList<>();
-    for (Owner owner : ownersByTable.getOrDefault(table, new TreeMap<>()).values()) {
+    for (Owner owner : ownersByTable.getOrDefault(table, Map.of()).values()) {
       for (Entry entry : owner.entries.values()) {
         if (entry.stored != null
             && (entry.current == null
@@ -152,8 +160,9 @@ public final class RowCache {
       return;
     }
     RowWriter writer = new RowWriter(table);
-    for (Owner owner : owners.values()) {
-      for (Entry entry : owner.entries.values()) {
+    // Sorted, so that consecutive statements touch adjacent pages.
+    for (long ownerKey : owners.keySet().stream().mapToLong(key -> key).sorted().toArray()) {
+      for (Entry entry : requireNonNull(owners.get(ownerKey)).entries.values()) {
         Row stored = entry.stored;
         Row current = entry.current;
         if (writer.addChange(stored, current)) {
@@ -183,7 +192,7 @@ public final class RowCache {
 
   private Owner getOwner(Table table, long ownerKey) {
     return ownersByTable
-        .computeIfAbsent(table, _ -> new TreeMap<>())
+        .computeIfAbsent(table, _ -> new HashMap<>())
         .computeIfAbsent(ownerKey, _ -> new Owner());
   }
 

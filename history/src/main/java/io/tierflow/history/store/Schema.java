@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /** Creates the tables and their indexes. */
 public final class Schema {
   /** The key of the row of {@link Table#STATUS}. Any change of a table needs a new version. */
-  public static final long VERSION = 1;
+  public static final long VERSION = 2;
 
   private Schema() {}
 
@@ -26,7 +26,31 @@ public final class Schema {
             joinColumns(table.getKeyColumns()),
             database.getTableOptions()));
     for (Index index : Index.getIndexes(table)) {
-      session.executeUpdate(Sql.createSql(defineIndex(index)));
+      if (!index.isOnlyForSearches() || !database.defersSearchIndexes()) {
+        session.executeUpdate(Sql.createSql(defineIndex(index)));
+      }
+    }
+  }
+
+  /** Requires the tables. */
+  public static void createTokenView(Session session) throws SQLException {
+    session.executeUpdate(
+        Sql.formatSql(
+            "CREATE VIEW %s AS SELECT instance_key, element_hash, tokens.definition_key, element_id, active_count FROM %s AS tokens JOIN %s USING (token_set_hash)",
+            Table.TOKEN_VIEW, Table.TOKEN_SET, Table.INSTANCE));
+  }
+
+  /**
+   * Creates the indexes that {@link #createTable} has deferred, each in a transaction. Sorting all
+   * rows once costs far less than a random page for each.
+   */
+  public static void createSearchIndexes(Database database, Session session) throws SQLException {
+    for (Table table : Table.values()) {
+      for (Index index : Index.getIndexes(table)) {
+        session.executeUpdate(Sql.createSql(defineIndex(index)));
+        session.commitTransaction();
+        database.limitLog(session);
+      }
     }
   }
 

@@ -1,7 +1,14 @@
 package io.tierflow.history.store;
 
-import java.io.File;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,11 +28,13 @@ public final class SqliteDatabase implements Database {
   private static final int WRITER_CACHE_KIB = 64 << 10;
   private static final int LOG_BYTES = 128 << 20;
 
-  /**
-   * A checkpoint syncs all that was written since the last one, and the Raft log's fsyncs wait
-   * behind that for about 1 ms per MiB. See journal/history-cost.md.
-   */
-  private static final int MAX_CHECKPOINT_BYTES = 8 << 20;
+  /** A larger value writes a hot page less often, and syncs more at once. */
+  private static final int MIN_CHECKPOINT_BYTES = 8 << 20;
+
+  /** The Raft log's fsyncs wait about 1 ms per MiB of a sync. See journal/history-cost.md. */
+  private static final int MAX_SYNC_BYTES = 4 << 20;
+
+  private static final int FRAME_BYTES = PAGE_BYTES + 24;
 
   private static final int LOCK_TIMEOUT_MILLIS = 60_000;
   private static final int INSTRUCTIONS_PER_TIMEOUT_CHECK = 10_000;
@@ -79,7 +88,10 @@ public final class SqliteDatabase implements Database {
     config.setCacheSize(-WRITER_CACHE_KIB);
     // A power loss can undo the last commits, together with their cursor, so they are read again.
     config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
-    config.setWalAutocheckpoint(Math.min(logBytes, MAX_CHECKPOINT_BYTES) / PAGE_BYTES);
+    config.setWalAutocheckpoint(0);
+    // For sorting. The system's temporary directory can be small or read-only.
+    config.setTempStoreDirectory(
+        file.toAbsolutePath().resolveSibling("").toString().replace("'", "''"));
     config.setJournalSizeLimit(logBytes);
     config.setBusyTimeout(LOCK_TIMEOUT_MILLIS);
     config.setGetGeneratedKeys(false);
@@ -123,10 +135,38 @@ public final class SqliteDatabase implements Database {
   /** The log restarts only while no search reads it, so overlapping searches would let it grow. */
   @Override
   public void limitLog(Session writer) throws SQLException {
-    if (new File(file + "-wal").length() > 2L * logBytes) {
-      // It waits for the running searches. New ones start meanwhile.
-      writer.queryValues(Sql.createSql("PRAGMA wal_checkpoint(TRUNCATE)"));
+    List<?> frameCounts = runCheckpoint(writer, "NOOP");
+    long endBytes = (Long) frameCounts.get(1) * FRAME_BYTES;
+    if (endBytes >= Math.min(logBytes, MIN_CHECKPOINT_BYTES)) {
+      syncLog((Long) frameCounts.get(2) * FRAME_BYTES, endBytes);
+      // TRUNCATE waits for the running searches. New ones start meanwhile.
+      runCheckpoint(writer, endBytes > 2L * logBytes ? "TRUNCATE" : "PASSIVE");
     }
+  }
+
+  /** Returns whether it was blocked, the frames in the log, and how many the main file has. */
+  private static List<?> runCheckpoint(Session writer, String mode) throws SQLException {
+    return writer.queryValues(Sql.formatSql("PRAGMA wal_checkpoint(%s)", mode)).getFirst();
+  }
+
+  /** Does in parts what a checkpoint would do at once. Only a mapping can sync a range. */
+  private void syncLog(long startBytes, long endBytes) throws SQLException {
+    try (FileChannel log = FileChannel.open(Path.of(file + "-wal"), READ, WRITE);
+        Arena arena = Arena.ofConfined()) {
+      MemorySegment frames = log.map(MapMode.READ_WRITE, 0, endBytes, arena);
+      for (long offset = startBytes;
+          offset + 2 * MAX_SYNC_BYTES < endBytes;
+          offset += MAX_SYNC_BYTES) {
+        frames.asSlice(offset, MAX_SYNC_BYTES).force();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      throw new SQLException("The log of " + file + " cannot be synced: " + e, e);
+    }
+  }
+
+  @Override
+  public boolean defersSearchIndexes() {
+    return true;
   }
 
   @Override

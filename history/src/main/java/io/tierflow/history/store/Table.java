@@ -23,7 +23,7 @@ import static io.tierflow.history.store.Column.ELEMENT_INSTANCE_KEY;
 import static io.tierflow.history.store.Column.END_TIME;
 import static io.tierflow.history.store.Column.ERROR_CODE;
 import static io.tierflow.history.store.Column.ERROR_MESSAGE;
-import static io.tierflow.history.store.Column.EVENT_ID;
+import static io.tierflow.history.store.Column.EVENT_IDS;
 import static io.tierflow.history.store.Column.EXTERNAL_FORM_REFERENCE;
 import static io.tierflow.history.store.Column.FAILED_JOB_KEY;
 import static io.tierflow.history.store.Column.FOLLOW_UP_TIME;
@@ -55,7 +55,7 @@ import static io.tierflow.history.store.Column.RESOLVED_TIME;
 import static io.tierflow.history.store.Column.RETRIES;
 import static io.tierflow.history.store.Column.ROOT_INSTANCE_KEY;
 import static io.tierflow.history.store.Column.SCOPE_KEY;
-import static io.tierflow.history.store.Column.SLOT;
+import static io.tierflow.history.store.Column.SEQUENCE_NUMBER;
 import static io.tierflow.history.store.Column.START_TIME;
 import static io.tierflow.history.store.Column.STATE;
 import static io.tierflow.history.store.Column.TAGS;
@@ -63,6 +63,7 @@ import static io.tierflow.history.store.Column.TARGET_DEFINITION_KEY;
 import static io.tierflow.history.store.Column.TERMINATED_COUNT;
 import static io.tierflow.history.store.Column.TERMINATED_ELEMENT_IDS;
 import static io.tierflow.history.store.Column.TIMELINE_ID;
+import static io.tierflow.history.store.Column.TOKEN_SET_HASH;
 import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 import static io.tierflow.history.store.Column.TYPE;
 import static io.tierflow.history.store.Column.UPDATE_TIME;
@@ -82,10 +83,8 @@ import java.util.stream.Stream;
  * The tables. Every primary key is one or two numbers, and begins with the row's owner, so the rows
  * of an instance are adjacent. A table precedes those that count its rows.
  */
-@SuppressWarnings("ImmutableEnumChecker") // The lists are unmodifiable.
+@SuppressWarnings("ImmutableEnumChecker") // The lists and the array are never modified.
 public enum Table {
-  /** The number of active instances of one element in one running instance. It is never 0. */
-  TOKEN(List.of(INSTANCE_KEY, ELEMENT_HASH), List.of(DEFINITION_KEY, ELEMENT_ID, ACTIVE_COUNT)),
   ELEMENT(
       List.of(INSTANCE_KEY, ELEMENT_INSTANCE_KEY),
       listEntityColumns(STATE, ACTIVATION_TIME, END_TIME, SCOPE_KEY, ELEMENT_ID, NAME, TYPE)),
@@ -160,16 +159,24 @@ public enum Table {
           END_TIME,
           LEVEL,
           INCIDENT_COUNT,
+          TOKEN_SET_HASH,
           IS_HISTORY_CUT,
           CORRELATION_KEY,
           BUSINESS_ID,
           TAGS,
           PARENT_INSTANCE_KEY,
           PARENT_ELEMENT_INSTANCE_KEY)),
+  /**
+   * Each distinct combination of a definition and the numbers of its active element instances, for
+   * as long as INSTANCE_COUNT instances have it. ACTIVE_COUNT is that of one instance.
+   */
+  TOKEN_SET(
+      List.of(TOKEN_SET_HASH, ELEMENT_HASH),
+      List.of(DEFINITION_KEY, ELEMENT_ID, ACTIVE_COUNT, INSTANCE_COUNT)),
   /** Groups of instances. INCIDENT_COUNT is 0, or 1 for any greater number. */
   INSTANCE_TOTAL(
       List.of(DEFINITION_KEY, GROUP_HASH), List.of(STATE, LEVEL, INCIDENT_COUNT, INSTANCE_COUNT)),
-  /** Summarizes TOKEN. */
+  /** Summarizes TOKEN_SET. */
   ELEMENT_TOTAL(
       List.of(DEFINITION_KEY, ELEMENT_HASH), List.of(ELEMENT_ID, INSTANCE_COUNT, ACTIVE_COUNT)),
   /** Groups of the ended rows of ELEMENT. STATE is that of their instances. */
@@ -177,8 +184,8 @@ public enum Table {
       List.of(DEFINITION_KEY, GROUP_HASH),
       List.of(ELEMENT_ID, STATE, COMPLETED_COUNT, TERMINATED_COUNT)),
   DEFINITION(List.of(DEFINITION_KEY), List.of(PROCESS_ID, VERSION, VERSION_TAG, NAME)),
-  /** The last applied event of each slot. */
-  POSITION(List.of(SLOT), List.of(EVENT_ID)),
+  /** A log of the last applied event of each slot. */
+  POSITION(List.of(SEQUENCE_NUMBER), List.of(EVENT_IDS)),
   /** One row. CLUSTER_ID, TIMELINE_ID and CHECKPOINT are the cursor. */
   STATUS(
       List.of(FORMAT_VERSION),
@@ -194,13 +201,18 @@ public enum Table {
           USED_BYTES,
           IS_FULL));
 
+  /** A view with one row for each active element of each instance. */
+  public static final String TOKEN_VIEW = "history_token";
+
   private final String sqlName = "history_" + name().toLowerCase(Locale.ROOT);
   private final List<Column> keyColumns;
   private final List<Column> columns;
+  private final int[] indexByColumnOrdinal;
 
   Table(List<Column> keyColumns, List<Column> valueColumns) {
     this.keyColumns = keyColumns;
     this.columns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
+    this.indexByColumnOrdinal = Stream.of(Column.values()).mapToInt(columns::indexOf).toArray();
   }
 
   private static List<Column> listEntityColumns(Column... columns) {
@@ -212,6 +224,15 @@ public enum Table {
   /** Returns the tables that have {@code column}, in their order. */
   public static List<Table> findTablesWith(Column column) {
     return Stream.of(values()).filter(table -> table.columns.contains(column)).toList();
+  }
+
+  /** Returns whether its rows count toward the size limit. */
+  public boolean countsBytes() {
+    return getOwnerColumn() == INSTANCE_KEY || this == TOKEN_SET;
+  }
+
+  int getColumnIndex(Column column) {
+    return indexByColumnOrdinal[column.ordinal()];
   }
 
   public Column getOwnerColumn() {

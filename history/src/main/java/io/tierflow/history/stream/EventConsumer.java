@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
 public final class EventConsumer {
   private static final Logger LOG = LoggerFactory.getLogger(EventConsumer.class);
   private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** The batches of a backlog are staged for this many lingers, and then written together. */
+  private static final int LINGERS_PER_BACKLOG_WRITE = 4;
+
   private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
 
   /**
@@ -62,7 +66,7 @@ public final class EventConsumer {
           EventStream stream = source.openStream(createRequest(sink))) {
         PendingResponses pending = new PendingResponses();
         while (true) {
-          writeBatch(sink, readBatch(stream, pending));
+          copyBatches(stream, pending, sink);
           if (pending.isEmpty()) {
             stream.onResponsesWritten();
           }
@@ -88,13 +92,33 @@ public final class EventConsumer {
     return (cursor == null ? request : request.setAfter(cursor)).build();
   }
 
-  private List<ReadResponse> readBatch(EventStream stream, PendingResponses pending)
+  private void copyBatches(EventStream stream, PendingResponses pending, EventSink sink)
       throws IOException, InterruptedException {
     if (pending.isEmpty() && !pollResponse(stream, timing.idleTimeout().toNanos(), pending)) {
       throw new IOException(
           "The stream sent nothing for " + timing.idleTimeout().toMillis() + " ms");
     }
-    long deadlineNanos = pending.getFirstArrivalNanos() + timing.linger().toNanos();
+    long startNanos = pending.getFirstArrivalNanos();
+    List<ReadResponse> batch = readBatch(stream, pending, startNanos);
+    Cursor cursor = writtenCursor;
+    while (batch.stream().mapToLong(ReadResponse::getSerializedSize).sum() >= MAX_BATCH_BYTES
+        && System.nanoTime() - startNanos < LINGERS_PER_BACKLOG_WRITE * timing.linger().toNanos()) {
+      sink.stageResponses(batch);
+      cursor = advanceCursor(cursor, batch);
+      batch = readBatch(stream, pending, System.nanoTime());
+    }
+    sink.writeResponses(batch);
+    cursor = advanceCursor(cursor, batch);
+    if (cursor != null && !cursor.equals(writtenCursor)) {
+      writtenCursor = cursor;
+      source.sendAcknowledgement(
+          AcknowledgeRequest.newBuilder().setConsumer(name).setCursor(cursor).build());
+    }
+  }
+
+  private List<ReadResponse> readBatch(
+      EventStream stream, PendingResponses pending, long startNanos) throws InterruptedException {
+    long deadlineNanos = startNanos + timing.linger().toNanos();
     try {
       while (pending.getSizeBytes() < MAX_BATCH_BYTES && !stream.isWriteAwaited()) {
         long remainingNanos = deadlineNanos - System.nanoTime();
@@ -119,10 +143,8 @@ public final class EventConsumer {
     return response != null;
   }
 
-  private void writeBatch(EventSink sink, List<ReadResponse> batch)
-      throws IOException, InterruptedException {
-    sink.writeResponses(batch);
-    Cursor cursor = writtenCursor;
+  private @Nullable Cursor advanceCursor(@Nullable Cursor start, List<ReadResponse> batch) {
+    Cursor cursor = start;
     for (ReadResponse response : batch) {
       if (response.hasGap()) {
         logGap(response.getGap());
@@ -132,11 +154,7 @@ public final class EventConsumer {
         cursor = response.getResolved().getCursor();
       }
     }
-    if (cursor != null && !cursor.equals(writtenCursor)) {
-      writtenCursor = cursor;
-      source.sendAcknowledgement(
-          AcknowledgeRequest.newBuilder().setConsumer(name).setCursor(cursor).build());
-    }
+    return cursor;
   }
 
   private void logGap(Gap gap) {

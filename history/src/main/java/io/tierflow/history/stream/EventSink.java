@@ -24,6 +24,15 @@ public interface EventSink extends AutoCloseable {
    */
   void writeResponses(List<ReadResponse> responses) throws IOException, InterruptedException;
 
+  /**
+   * Takes a part of a backlog. The destination may lack {@code responses} until the next {@link
+   * #writeResponses} returns.
+   */
+  default void stageResponses(List<ReadResponse> responses)
+      throws IOException, InterruptedException {
+    writeResponses(responses);
+  }
+
   @Override
   void close() throws IOException;
 

@@ -345,7 +345,11 @@ public abstract class IndexContract {
           for (int count = 1 + random.nextInt(4); count > 0; count--) {
             batch.add(stream.createResponse());
           }
-          sink.writeResponses(batch);
+          if (random.nextInt(3) == 0) {
+            sink.stageResponses(batch);
+          } else {
+            sink.writeResponses(batch);
+          }
         }
         hasAllEvents = sink.getCursor().equals(cluster.getLastCursor());
       }
@@ -458,7 +462,7 @@ public abstract class IndexContract {
   private long measureBytes() throws SQLException {
     long byteCount = 0;
     try (Session session = new Session(database.openReader(TIMEOUT))) {
-      for (Table table : Table.findTablesWith(Table.INSTANCE.getOwnerColumn())) {
+      for (Table table : Stream.of(Table.values()).filter(Table::countsBytes).toList()) {
         byteCount +=
             session.queryRows(table, Sql.createSql("")).stream()
                 .mapToLong(Row::estimateBytes)

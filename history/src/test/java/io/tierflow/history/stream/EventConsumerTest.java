@@ -14,6 +14,7 @@ import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.protocol.event.Resolved;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,6 +131,25 @@ class EventConsumerTest {
       consumer.waitUntil(() -> sink.writeCount.get() > 0);
     }
     assertThat(sink.maxBatchSize).isEqualTo(4);
+  }
+
+  @Test
+  void acknowledgesNoCursorThatIsOnlyStaged() throws Exception {
+    cluster.runCheckpoints(2);
+    ReadResponse response =
+        ReadResponse.newBuilder()
+            .addEvents(Event.newBuilder().setProcessId("x".repeat(1 << 20)))
+            .setResolved(Resolved.newBuilder().setCursor(cluster.getLastCursor()))
+            .build();
+    Duration hour = Duration.ofHours(1);
+    EventSource source = createSourceWithFirstStream(() -> response);
+    try (var consumer =
+        new RunningConsumer(
+            new EventConsumer(
+                NAME, source, () -> sink, new EventConsumer.Timing(hour, hour, hour)))) {
+      consumer.waitUntil(() -> sink.writeCount.get() > 2);
+    }
+    assertThat(cluster.getAcknowledgedCursor(NAME)).isNotEqualTo(cluster.getLastCursor());
   }
 
   private void copyAllEvents(EventSource source) throws InterruptedException {

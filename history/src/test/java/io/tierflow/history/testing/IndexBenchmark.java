@@ -13,6 +13,8 @@ import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.history.stream.PendingResponses;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
@@ -21,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -31,6 +35,13 @@ import java.util.function.Supplier;
 public final class IndexBenchmark {
   private static final int LINGER_MILLIS = Integer.getInteger("lingerMillis", 1000);
   private static final int MIN_AGE_MILLIS = Integer.getInteger("minAgeMillis", 600);
+  private static final int RUN_COUNT = Integer.getInteger("runCount", 5);
+
+  /** So many instances arrive in the order of their slots, as in a backlog. */
+  private static final int BACKLOG_COUNT = Integer.getInteger("backlogCount", 10_000);
+
+  private static final int BATCHES_PER_COMMIT = Integer.getInteger("batchesPerCommit", 1);
+  private static final int EVENTS_PER_BATCH = 20_000;
   private static final int RESPONSE_MILLIS = 20;
   private static final int RUN_MILLIS = 20_000;
   private static final double MESSAGES_PER_RUN = 30.0 * RUN_MILLIS;
@@ -71,12 +82,8 @@ public final class IndexBenchmark {
       throws IOException, SQLException {
     ShipmentEvents events = new ShipmentEvents(level);
     try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
-      long startNanos = System.nanoTime();
-      for (int count = 0; count < population; count += 10_000) {
-        sink.writeResponses(List.of(events.createPopulation(10_000)));
-      }
-      System.out.printf("Population: %.0f s%n", (System.nanoTime() - startNanos) / 1e9);
-      for (int run = 0; run < 5; run++) {
+      measurePopulation(sink, events, population);
+      for (int run = 0; run < RUN_COUNT; run++) {
         measureLoad(sink, events);
       }
     }
@@ -85,6 +92,40 @@ public final class IndexBenchmark {
           "Estimate: %,d bytes%n",
           session.queryNumber(Sql.createSql("SELECT used_bytes FROM history_status"), 0));
     }
+  }
+
+  private static void measurePopulation(IndexSink sink, ShipmentEvents events, int population)
+      throws IOException {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = readCounter("/proc/self/io", 5, 1);
+    long cpuNanos = 0;
+    long wallNanos = 0;
+    int batchCount = 0;
+    sink.writeResponses(List.of(events.createPopulation(0)));
+    for (int count = 0; count < population; count += BACKLOG_COUNT) {
+      List<Event> backlog = new ArrayList<>(events.createPopulation(BACKLOG_COUNT).getEventsList());
+      backlog.sort(Comparator.comparingInt(event -> Keys.getSlot(event.getInstanceKey())));
+      cpuNanos -= threads.getCurrentThreadCpuTime();
+      wallNanos -= System.nanoTime();
+      for (int start = 0; start < backlog.size(); start += EVENTS_PER_BATCH) {
+        List<Event> part =
+            backlog.subList(start, Math.min(backlog.size(), start + EVENTS_PER_BATCH));
+        List<ReadResponse> batch = List.of(ReadResponse.newBuilder().addAllEvents(part).build());
+        if (++batchCount % BATCHES_PER_COMMIT == 0) {
+          sink.writeResponses(batch);
+        } else {
+          sink.stageResponses(batch);
+        }
+      }
+      cpuNanos += threads.getCurrentThreadCpuTime();
+      wallNanos += System.nanoTime();
+    }
+    sink.writeResponses(List.of(events.createPopulation(0)));
+    System.out.printf(
+        "Per instance of the population: %.1f us of CPU, %.1f us in all, %d bytes to disk%n",
+        cpuNanos / 1e3 / population,
+        wallNanos / 1e3 / population,
+        (readCounter("/proc/self/io", 5, 1) - startBytes) / population);
   }
 
   private static void measureLoad(IndexSink sink, ShipmentEvents events) throws IOException {
