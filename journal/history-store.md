@@ -61,11 +61,33 @@ Steal, summed over all 32 cores, was 0.05 to 2.2 s per run of about 10 s, and up
 - The index writes 70 MB/s and syncs it in bursts of 128 MiB. That may disturb the Raft log on the same disk, and has not been measured.
   Pages of 1 KiB cut it to a third for 8% more CPU, but doubled the time of counts in the prototype. Try them first.
 
+## Catching up
+
+Beside a population of millions, the index applied 4,400 instances a second and wrote 23 KB for each, more than the node's log and state together. Of its CPU, 40% were commits, and most of the rest
+B-tree insertions. An instance had 11 entries on 6 pages: its row, three tokens, their three index entries, and four other indexes. Each page was written twice per transaction of 10,000 instances.
+
+| Option | Outcome |
+| --- | --- |
+| **A hash of the instance's set of tokens in its row** | Chosen. 6 entries on 3 pages. A model whose instances all have different sets pays a few more rows per move |
+| **The slots' positions as a log** | Chosen. One row per commit instead of 3,000 upserts on 170 pages |
+| **One transaction for up to 4 s of a backlog** | Chosen. The batches on the heap stay at 4 MiB, since larger ones would survive collections |
+| **A new index creates its search indexes after its load** | Chosen for SQLite. Snapshots arrive by key, so the load only appends. PostgreSQL has no size limit, and could exceed the writer's timeout |
+| Drop those indexes at every gap or long backlog | Needs a threshold, and a rebuild of all ended instances too |
+| Read a backlog in windows of checkpoints | It would keep the indexes by time local, but scatter all others, and costs a pass of seeks per window |
+| No index by state and start time | Ends and cancellations would touch no random page, but "completed, newest first" would read every running instance first |
+| The correlation key's index by slot | Local in a backlog, but a page per instance for sequential keys, which are appended now |
+| The lowest priority for the writer's thread | It would starve beside any other process |
+
+MEASUREMENTS
+
+A large transaction would make the checkpoint's fsync stall the Raft log, so the writer first syncs SQLite's log in ranges of 4 MiB ([measured](history-cost.md#checkpoints-stalled-the-raft-log) as "ten parts").
+The main file is still synced at once. Pacing that needs a checkpoint without a sync, after which an interrupted writer could delete the log of pages that are not on disk.
+
 ## The size limit
 
 The limit applies to an estimate that is summed from the rows. The size of a PostgreSQL table does not fall after a deletion, so retention by that
-would have deleted everything. A running shipment with three tokens counts as 730 bytes, and took 410 in SQLite and 950 in PostgreSQL.
-**The default of 10 GiB holds about 14 million such instances.** Ended ones use what remains: at the full load, hours rather than 7 days.
+would have deleted everything. A running shipment counts as 413 bytes and takes 250 in SQLite; with a row per token, that was 730 and 410.
+**The default of 10 GiB holds about 25 million such instances.** Ended ones use what remains: at the full load, hours rather than 7 days.
 SQLite's log adds up to 256 MiB and one transaction.
 
 By age, only whole instances are deleted. By size, whatever ended first is, also part of a running instance's path. If the running instances alone

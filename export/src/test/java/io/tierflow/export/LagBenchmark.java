@@ -25,25 +25,27 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * Times the searches, or an export to Kafka, of a cluster on this machine that runs the workload
- * shipment. Arguments: searches or kafka, a node's gRPC port, and the seconds. See
- * docs/performance.md.
+ * shipment. Arguments: searches or kafka, a node's gRPC port, and the seconds of the probes and of
+ * the warm-up. See docs/performance.md.
  */
 final class LagBenchmark {
   private static final Pattern EVENT_TIME = Pattern.compile("\"timeMillis\":\"(\\d+)\"");
-  private static final long WARM_UP_MILLIS = 30_000;
   private static final int WINDOW_COUNT = 3;
   private static final String NEWEST = ", 'sort': [{'field': 'startDate', 'order': 'DESC'}]";
 
   private final HttpClient http = HttpClient.newHttpClient();
   private final Map<String, List<Long>> millisByName = new TreeMap<>();
   private final int port;
+  private final long warmUpMillis;
 
-  private LagBenchmark(int port) {
+  private LagBenchmark(int port, long warmUpMillis) {
     this.port = port;
+    this.warmUpMillis = warmUpMillis;
   }
 
   public static void main(String[] arguments) throws Exception {
-    LagBenchmark benchmark = new LagBenchmark(Integer.parseInt(arguments[1]));
+    LagBenchmark benchmark =
+        new LagBenchmark(Integer.parseInt(arguments[1]), 1000 * Long.parseLong(arguments[3]));
     long windowMillis = 1000 * Long.parseLong(arguments[2]) / WINDOW_COUNT;
     if (arguments[0].equals("kafka")) {
       benchmark.measureExport(windowMillis);
@@ -151,7 +153,7 @@ final class LagBenchmark {
   private void runWindows(long windowMillis, Callable<Void> step) throws Exception {
     for (int window = 0; window <= WINDOW_COUNT; window++) {
       millisByName.clear();
-      long endMillis = System.currentTimeMillis() + (window == 0 ? WARM_UP_MILLIS : windowMillis);
+      long endMillis = System.currentTimeMillis() + (window == 0 ? warmUpMillis : windowMillis);
       while (System.currentTimeMillis() < endMillis) {
         step.call();
       }

@@ -74,16 +74,19 @@ import static io.tierflow.history.store.Column.VERSION;
 import static io.tierflow.history.store.Column.VERSION_TAG;
 import static io.tierflow.history.store.Column.WORKER;
 import static io.tierflow.history.store.Column.WRITER_EPOCH;
+import static java.util.Objects.requireNonNull;
 
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * The tables. Every primary key is one or two numbers, and begins with the row's owner, so the rows
  * of an instance are adjacent. A table precedes those that count its rows.
  */
-@SuppressWarnings("ImmutableEnumChecker") // The lists and the array are never modified.
+@SuppressWarnings("ImmutableEnumChecker") // The collections are never modified.
 public enum Table {
   ELEMENT(
       List.of(INSTANCE_KEY, ELEMENT_INSTANCE_KEY),
@@ -207,12 +210,12 @@ public enum Table {
   private final String sqlName = "history_" + name().toLowerCase(Locale.ROOT);
   private final List<Column> keyColumns;
   private final List<Column> columns;
-  private final int[] indexByColumnOrdinal;
+  private final Map<Column, Integer> indexByColumn = new EnumMap<>(Column.class);
 
   Table(List<Column> keyColumns, List<Column> valueColumns) {
     this.keyColumns = keyColumns;
     this.columns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
-    this.indexByColumnOrdinal = Stream.of(Column.values()).mapToInt(columns::indexOf).toArray();
+    columns.forEach(column -> indexByColumn.put(column, indexByColumn.size()));
   }
 
   private static List<Column> listEntityColumns(Column... columns) {
@@ -232,7 +235,7 @@ public enum Table {
   }
 
   int getColumnIndex(Column column) {
-    return indexByColumnOrdinal[column.ordinal()];
+    return requireNonNull(indexByColumn.get(column));
   }
 
   public Column getOwnerColumn() {

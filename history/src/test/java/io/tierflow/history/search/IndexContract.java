@@ -333,8 +333,7 @@ public abstract class IndexContract {
   }
 
   /** Restarts the writer often, each time from its stored cursor, which repeats events. */
-  private void copyEvents(FakeCluster cluster, RetentionLimits limits, Random random)
-      throws IOException {
+  void copyEvents(FakeCluster cluster, RetentionLimits limits, Random random) throws IOException {
     boolean hasAllEvents = false;
     while (!hasAllEvents) {
       try (IndexSink sink = IndexSink.openSink(database, limits)) {
