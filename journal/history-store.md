@@ -78,7 +78,16 @@ B-tree insertions. An instance had 11 entries on 6 pages: its row, three tokens,
 | The correlation key's index by slot | Local in a backlog, but a page per instance for sequential keys, which are appended now |
 | The lowest priority for the writer's thread | It would starve beside any other process |
 
-MEASUREMENTS
+`IndexBenchmark` on one core at a load average of over 100, so only CPU time and bytes count. The first three rows are three alternating runs of the first two changes together, with 300,000 instances.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| CPU per message at scale 1, us; two windows per run | 8.7, 7.7; 8.2, 8.1; 8.1, 7.6 | 5.0, 5.1; 4.9, 4.5; 4.7, 5.0 |
+| Bytes written per message | 1,890 to 1,980 | 1,030 to 1,150 |
+| A new instance, 10,000 per transaction: us; bytes to disk | 57, 58, 60; 9,900 | 37, 40, 33; 5,100 |
+| The same in backlogs of 500,000, up to 1 million; after, with 100,000 per transaction | 58; 8,300 | 34, 34; 1,400 |
+
+Two thirds of the remaining time are SQLite's six insertions per instance.
 
 A large transaction would make the checkpoint's fsync stall the Raft log, so the writer first syncs SQLite's log in ranges of 4 MiB ([measured](history-cost.md#checkpoints-stalled-the-raft-log) as "ten parts").
 The main file is still synced at once. Pacing that needs a checkpoint without a sync, after which an interrupted writer could delete the log of pages that are not on disk.

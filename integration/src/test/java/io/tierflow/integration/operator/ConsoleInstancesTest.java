@@ -132,8 +132,10 @@ class ConsoleInstancesTest {
             "Instance ended");
     page.waitForText("#variables", "duty\t12");
     page.callInDiagram(() -> {
-      TestCluster.waitUntil("the path is drawn", () -> page.listTexts(".visited").size() == 5);
-      assertThat(page.listValues(".visited", "data-element-id"))
+      // After a refresh, bpmn-js also copies each marker to the container of the overlays.
+      TestCluster.waitUntil(
+          "the path is drawn", () -> page.listTexts(".djs-element.visited").size() == 5);
+      assertThat(page.listValues(".djs-element.visited", "data-element-id"))
           .containsExactlyInAnyOrder("start", "abroad", "customs", "delivery", "end");
       assertThat(page.listValues(".taken", "data-element-id"))
           .hasSize(4)

@@ -139,15 +139,15 @@ export function createInstanceView(key) {
 
   /** @param {Query} query */
   async function loadSummary(query) {
-    const filter = { processInstanceKey: key };
-    const indexing = searchItems('process-instances', { filter });
-    const counting = fetchJson(`v2/process-instances/${encodeURIComponent(key)}/statistics/element-instances`).catch(() => ({ items: [] }));
-    const indexed = indexing.then(({ items }) => items[0], () => undefined);
     const instance = await fetchInstance(key).catch(error => {
       details.hidden = true;
       diagram.showModel(null);
       throw error;
     });
+    // The lookup of an ended instance has brought the index up to its end.
+    const indexing = searchItems('process-instances', { filter: { processInstanceKey: key } });
+    const counting = fetchJson(`v2/process-instances/${encodeURIComponent(key)}/statistics/element-instances`).catch(() => ({ items: [] }));
+    const indexed = indexing.then(({ items }) => items[0], () => undefined);
     let modelFailure = null;
     const model = await fetchModel(instance.processDefinitionKey, instance.processDefinitionId).catch(error => {
       modelFailure = createNote('warn', `The diagram is missing. ${error.message}`);
