@@ -13,4 +13,10 @@ public interface StateStorage {
 
   /** Returns the reservations of the disk that holds the stores. Does not block. */
   DiskSpace getDiskSpace();
+
+  /**
+   * Increases with each write to a store, and while a flush advances for which writes may be
+   * waiting. Does not block.
+   */
+  long getProgressCount();
 }

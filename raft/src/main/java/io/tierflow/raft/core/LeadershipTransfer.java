@@ -73,7 +73,9 @@ final class LeadershipTransfer {
     } else if (replica.tickCount < nextStartTick) {
       return false;
     } else if (replica.conditions.isStorageStalled()) {
-      startTransfer("the local log or state writer has stalled", _ -> true);
+      startTransfer(
+          "the local log or state writer has stalled",
+          peer -> !peer.health.hasRecentlyRefusedLeadership());
     } else if (replica.storeHealth != StoreHealth.INTACT) {
       startTransfer("the local store is damaged", _ -> true);
     } else if (isDegraded()) {

@@ -30,6 +30,10 @@ final class PeerHealth {
   private long roundTicks;
   private long lastRoundTicks = Long.MAX_VALUE;
   private long healthyTicks;
+
+  /** Ticks since the last response that refused the leadership. */
+  private long ticksSinceRefusal = Long.MAX_VALUE / 2;
+
   private FollowerStatus status = FollowerStatus.getDefaultInstance();
 
   PeerHealth(RaftSettings settings, LocalConditions conditions, long lastIndex) {
@@ -45,6 +49,9 @@ final class PeerHealth {
     ticksSinceResponse = 0;
     if (!status.getStorageStalled()) {
       ticksSinceWorkingResponse = 0;
+    }
+    if (!status.getAcceptsLeadership()) {
+      ticksSinceRefusal = 0;
     }
     if (status.getAdmitted()) {
       ticksSinceVoterResponse = 0;
@@ -69,6 +76,7 @@ final class PeerHealth {
       silenceStartNanos = conditions.getMonotonicNanos();
     }
     ticksSinceVoterResponse++;
+    ticksSinceRefusal++;
     roundTicks++;
     if (status.getAppliedIndex() >= Math.max(1, roundEndIndex)) {
       lastRoundTicks = roundTicks;
@@ -121,6 +129,11 @@ final class PeerHealth {
 
   boolean acceptsLeadership() {
     return isResponsive() && status.getAcceptsLeadership();
+  }
+
+  /** A stall of a shared disk ends a little earlier for some of the nodes than for the others. */
+  boolean hasRecentlyRefusedLeadership() {
+    return ticksSinceRefusal < electionTicks;
   }
 
   /** A slow link delivers the responses in bursts, which says nothing about the peer. */

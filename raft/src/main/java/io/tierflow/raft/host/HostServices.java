@@ -28,6 +28,8 @@ final class HostServices {
   final Ticker ticker;
   final SyncBatcher syncBatcher;
   final ApplyBatcher applyBatcher;
+  private final StallDetector logStalls;
+  private final StallDetector stateWriterStalls;
   final HeartbeatOutbox heartbeatOutbox;
   final PeerClocks peerClocks;
   final PreferredLeaderThrottle preferredLeaderThrottle = new PreferredLeaderThrottle();
@@ -53,6 +55,10 @@ final class HostServices {
     ticker = new Ticker(context.loop(), settings);
     syncBatcher = new SyncBatcher(context.loop(), logSession, ticker);
     applyBatcher = new ApplyBatcher(context, settings, ticker);
+    logStalls =
+        new StallDetector(ticker, syncBatcher::getPendingTicks, logStorage::getProgressCount);
+    stateWriterStalls =
+        new StallDetector(ticker, applyBatcher::getPendingTicks, stateStorage::getProgressCount);
     peerClocks = new PeerClocks(context);
     heartbeatOutbox = new HeartbeatOutbox(context, peerClocks);
     snapshotServices = new SnapshotServices(context, settings, stateStorage, snapshotPacer);
@@ -67,9 +73,16 @@ final class HostServices {
         .send(message.getReceiver().getNodeId(), Envelope.newBuilder().setRaft(message).build());
   }
 
+  void sampleStorageProgress() {
+    logStalls.onTick();
+    stateWriterStalls.onTick();
+  }
+
   /** Whether the leaders of this host should move. */
   boolean isStorageStalled() {
-    return isStoragePendingFor(settings.getElectionTicks());
+    long timeoutTicks = settings.getElectionTicks();
+    return logStalls.getStalledTicks() >= timeoutTicks
+        || stateWriterStalls.getStalledTicks() >= STATE_WRITER_STALL_FACTOR * timeoutTicks;
   }
 
   /**
@@ -77,12 +90,10 @@ final class HostServices {
    * {@link #isStorageStalled}, so leaders stay when a shared disk stalls all replicas at once.
    */
   boolean canLead() {
-    return !handingOver && !isStoragePendingFor(settings.getElectionTicks() / 2 + 1);
-  }
-
-  private boolean isStoragePendingFor(long ticks) {
-    return syncBatcher.getPendingTicks() >= ticks
-        || applyBatcher.getPendingTicks() >= STATE_WRITER_STALL_FACTOR * ticks;
+    long limitTicks = settings.getElectionTicks() / 2 + 1;
+    return !handingOver
+        && syncBatcher.getPendingTicks() < limitTicks
+        && applyBatcher.getPendingTicks() < STATE_WRITER_STALL_FACTOR * limitTicks;
   }
 
   void beginHandover() {

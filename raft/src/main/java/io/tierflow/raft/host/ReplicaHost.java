@@ -72,6 +72,7 @@ public final class ReplicaHost {
       }
     }
     host.ticker.start(() -> {
+      host.sampleStorageProgress();
       List<Replica> replicas = getReplicas();
       replicas.forEach(Replica::onTick);
       host.preferredLeaderThrottle.onTick(replicas.stream().map(Replica::getCore).toList());

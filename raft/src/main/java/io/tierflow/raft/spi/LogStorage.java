@@ -15,6 +15,9 @@ public interface LogStorage {
   /** Returns, in ascending order, the groups that had a hard state when the log was recovered. */
   List<Integer> getRecoveredGroupIds();
 
+  /** Increases with each completed fsync, whichever session it serves. Thread-safe. */
+  long getProgressCount();
+
   /** Returns the handle for one event loop. */
   Session openSession(EventLoop loop);
 

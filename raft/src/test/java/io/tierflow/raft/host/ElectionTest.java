@@ -203,6 +203,34 @@ class ElectionTest {
   }
 
   @Test
+  void sharedStallThatEndsLastOnTheLeaderCausesNoElection() {
+    cluster.nodes.forEach(node -> node.process.setDiskStalled(true));
+    cluster.runForMillis(1_000);
+    cluster.nodes.forEach(node -> node.process.setDiskStalled(node == leader));
+    cluster.runForMillis(200);
+    leader.process.setDiskStalled(false);
+    cluster.waitForWrites();
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderHandsOverIfASharedStallEndsOnlyOnTheOthers() {
+    cluster.nodes.forEach(node -> node.process.setDiskStalled(true));
+    cluster.runForMillis(1_000);
+    Runnable endStall =
+        () -> cluster.nodes.forEach(node -> node.process.setDiskStalled(node == leader));
+    assertThat(measureFailoverMillis(cluster, endStall))
+        .isLessThan(cluster.settings.electionTimeoutMillis() + 100);
+  }
+
+  @Test
+  void leaderWhoseLogHasAQueueKeepsItsRole() {
+    leader.process.setDiskLatency(Latency.ofMillis(100, 200));
+    cluster.runForMillis(3_000);
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+  }
+
+  @Test
   void leaderWithStalledDiskHandsOver() {
     assertThat(measureFailoverMillis(cluster, () -> leader.process.setDiskStalled(true)))
         .isLessThan(cluster.settings.electionTimeoutMillis() + 100);

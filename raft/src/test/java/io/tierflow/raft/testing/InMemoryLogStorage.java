@@ -37,6 +37,7 @@ public final class InMemoryLogStorage implements LogStorage {
   private int retainedEntryCount = Integer.MAX_VALUE;
   private boolean keepsRetainedEntries;
   private long corruptIndex;
+  private long syncCount;
 
   public InMemoryLogStorage(long diskId, SplittableRandom random) {
     this.diskId = diskId;
@@ -48,6 +49,11 @@ public final class InMemoryLogStorage implements LogStorage {
   public void attachProcess(SimulatedProcess process) {
     disk = process.createSerialExecutor();
     token.beginProcess(diskId, stamp, 0, newStamp -> stamp = newStamp);
+  }
+
+  @Override
+  public long getProgressCount() {
+    return syncCount;
   }
 
   /** As in a reboot. A result of {@link #createCopy} has no token either. */
@@ -192,7 +198,10 @@ public final class InMemoryLogStorage implements LogStorage {
       long operationCount = syncedOperationCount + unsyncedOperations.size();
       new BlockingExecutor(disk, loop)
           .run(
-              () -> persistOperations(operationCount - syncedOperationCount),
+              () -> {
+                persistOperations(operationCount - syncedOperationCount);
+                syncCount++;
+              },
               () -> {
                 logs.values().forEach(MemoryLog::compactIfLarge);
                 onDurable.run();

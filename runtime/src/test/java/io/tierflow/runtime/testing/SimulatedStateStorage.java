@@ -30,6 +30,7 @@ public final class SimulatedStateStorage implements StateStorage {
   private ObjIntConsumer<SimulatedKeyValueStore> writeListener = (_, _) -> {};
   private long capacityBytes = Long.MAX_VALUE;
   private long minFreeBytes;
+  private long writeCount;
   private DiskSpace diskSpace = new DiskSpace(this::getUsableBytes, 0);
 
   public SimulatedStateStorage(RandomGenerator random) {
@@ -75,6 +76,11 @@ public final class SimulatedStateStorage implements StateStorage {
   @Override
   public DiskSpace getDiskSpace() {
     return diskSpace;
+  }
+
+  @Override
+  public long getProgressCount() {
+    return writeCount;
   }
 
   /** Returns the current stores by group id. */
@@ -181,6 +187,7 @@ public final class SimulatedStateStorage implements StateStorage {
     store.enableCache(2);
     store.setBatchListener(batches -> batchListener.beforeWrite(groupId, store, batches));
     store.setWriteListener(() -> {
+      writeCount++;
       checkCapacity();
       writeListener.accept(store, groupId);
     });

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,6 +18,8 @@ final class BatchWriter {
   private static final int MAX_BATCH_BODY_BYTES = 4 << 20;
 
   volatile LongConsumer syncListener = _ -> {};
+
+  final AtomicLong syncCount = new AtomicLong();
 
   private final LogIndex index;
   private final SegmentPool pool;
@@ -127,6 +130,7 @@ final class BatchWriter {
     syncBatch(segment, offset);
     syncMark.writePosition(segment.toPosition(offset + batchBytes));
     token.recordSyncedPosition(segment.toPosition(offset + batchBytes));
+    syncCount.incrementAndGet();
     syncListener.accept(System.nanoTime() - startNanos);
 
     segment.endOffset = offset + batchBytes;

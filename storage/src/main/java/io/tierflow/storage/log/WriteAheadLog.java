@@ -180,6 +180,11 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   }
 
   @Override
+  public long getProgressCount() {
+    return batchWriter.syncCount.get();
+  }
+
+  @Override
   public Session openSession(EventLoop loop) {
     return new LogSession(loop, index, commitQueue, owners, verifier, readPool);
   }

@@ -34,6 +34,7 @@ final class FlushScheduler implements AutoCloseable {
   private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
   private final AtomicLong activeBytes = new AtomicLong();
   private final AtomicLong frozenBytes = new AtomicLong();
+  private final AtomicLong progressCount = new AtomicLong();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("state-flush").daemon().factory());
 
@@ -79,7 +80,11 @@ final class FlushScheduler implements AutoCloseable {
   }
 
   WriteBuffer createBuffer() {
-    return new WriteBuffer(pages);
+    return new WriteBuffer(pages, progressCount::incrementAndGet);
+  }
+
+  long getProgressCount() {
+    return progressCount.get();
   }
 
   void addActiveBytes(long byteCount) {

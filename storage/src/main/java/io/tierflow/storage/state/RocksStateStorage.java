@@ -148,6 +148,11 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     return diskSpace;
   }
 
+  @Override
+  public long getProgressCount() {
+    return scheduler.getProgressCount();
+  }
+
   /** Waits for the calls in progress and flushes. Later calls throw IllegalStateException. */
   @Override
   public void close() {

@@ -51,11 +51,14 @@ final class WriteBuffer {
   final DeletedRanges deletedRanges = new DeletedRanges();
 
   private final BufferMemory memory;
+  private final Runnable onProgress;
   private final HashIndex hashIndex = new HashIndex(this::readKey);
   private final OrderedIndex orderedIndex = new OrderedIndex(this::readKey, this::prefetchRecord);
   private long heapBytes;
 
-  WriteBuffer(PagePool pool) {
+  /** {@code onProgress} runs after each write, and repeatedly during {@link #writeTable}. */
+  WriteBuffer(PagePool pool, Runnable onProgress) {
+    this.onProgress = onProgress;
     memory = new BufferMemory(pool);
   }
 
@@ -85,6 +88,7 @@ final class WriteBuffer {
         applyMutation(mutations.get(start + index), keys[index], hashes[index]);
       }
     }
+    onProgress.run();
   }
 
   private void applyMutation(Mutation mutation, byte[] key, int hash) {
@@ -171,6 +175,7 @@ final class WriteBuffer {
       throw new UncheckedIOException(e);
     }
     records.clear();
+    onProgress.run();
   }
 
   private void prefetchRecord(int record) {

@@ -34,6 +34,19 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void progressCountsCompletedSyncs() {
+    GroupLog group = fixture.openGroup(1);
+    fixture.runBackgroundTasks();
+    long previousCount = fixture.log.getProgressCount();
+    group.appendEntry(fixture.createEntry(1, 1, 100));
+    fixture.session.syncLogs(() -> {});
+    assertThat(fixture.log.getProgressCount()).isEqualTo(previousCount);
+
+    fixture.runBackgroundTasks();
+    assertThat(fixture.log.getProgressCount()).isEqualTo(previousCount + 1);
+  }
+
+  @Test
   void retainsFlushedEntriesUpToRetention() {
     GroupLog group = fixture.openGroup(1);
     fixture.appendEntries(group, 30);

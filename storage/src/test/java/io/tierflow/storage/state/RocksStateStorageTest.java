@@ -62,6 +62,17 @@ class RocksStateStorageTest {
   }
 
   @Test
+  void writesAndEachPartOfAFlushCountAsProgress() {
+    KeyValueStore store = storage.openStore(1);
+    putKeys(store, IntStream.range(0, 1_000).mapToObj(index -> "a" + index).toArray(String[]::new));
+    long writtenCount = storage.getProgressCount();
+    assertThat(writtenCount).isPositive();
+
+    store.flush();
+    assertThat(storage.getProgressCount()).isGreaterThan(writtenCount + 10);
+  }
+
+  @Test
   void deletedStoresLeaveNoHandle() {
     KeyValueStore kept = storage.openStore(1);
     IntStream.range(2, 6).forEach(storage::openStore);
