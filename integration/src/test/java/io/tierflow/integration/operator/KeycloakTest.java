@@ -251,7 +251,13 @@ class KeycloakTest {
         POST messages/publication,POST messages/correlation,POST signals/broadcast
         POST jobs/activation,POST jobs/1/completion,POST jobs/1/failure,POST jobs/1/error
         PATCH jobs/1,PUT element-instances/1/variables,POST user-tasks/1/completion
-        POST user-tasks/1/assignment,DELETE user-tasks/1/assignee,PATCH user-tasks/1\
+        POST user-tasks/1/assignment,DELETE user-tasks/1/assignee,PATCH user-tasks/1
+        POST process-instances/1/modification,POST process-instances/1/migration
+        POST process-instances/modification,POST process-instances/migration
+        POST process-instances/cancellation,POST process-instances/incident-resolution
+        POST process-instances/1/incident-resolution,POST batch-operations/1/cancellation
+        POST batch-operations/1/suspension,POST batch-operations/1/resumption
+        POST batch-operations/1/deletion\
         """;
 
     for (String command : commands.split("[,\n]", -1)) {
