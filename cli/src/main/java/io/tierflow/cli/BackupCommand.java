@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.Empty;
 import io.tierflow.loadtest.DurationConverter;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ArchiveSettings;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupSchedule;
@@ -200,8 +201,13 @@ final class BackupCommand {
             .setIntervalMillis(Math.max(1, interval.toMillis()));
     archive.addTo(schedule);
     try (AdminClient client = connection.openClient()) {
-      BackupState before = client.getClusterView().getMetadata().getBackups();
+      Metadata metadata = client.getClusterView().getMetadata();
+      BackupState before = metadata.getBackups();
       client.submitOperation(ControlRequest.newBuilder().setScheduleBackups(schedule));
+      if (Restores.isInProgress(metadata.getRestore())) {
+        printLine("Scheduled. The first backup begins after the promotion or 'restore finish'");
+        return;
+      }
       printLine(
           before.getSchedule().hasArchive() && !schedule.hasArchive()
               ? "Scheduled without --archive, so the log archive has stopped"

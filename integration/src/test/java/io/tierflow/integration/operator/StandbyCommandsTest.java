@@ -46,6 +46,11 @@ class StandbyCommandsTest {
               "--archive",
               "--wait"));
       requireSuccess(runOn(standby, "standby", "start", from, "--wait"));
+      String ownLocation = "--to=" + directory.resolve("standby-backups");
+      assertThat(
+              requireSuccess(
+                  runOn(standby, "backup", "schedule", ownLocation, "--every=1h", "--wait")))
+          .contains("begins after the promotion");
       try (MessageLedger running = new MessageLedger(first)) {
         ledger = running;
         running.startPublishers(List.of(first, second));
@@ -65,6 +70,9 @@ class StandbyCommandsTest {
       assertThat(NodeEndpoints.forNode(primary, 0).fetchStatusCode("/v2/status")).isEqualTo(503);
       assertThat(NodeEndpoints.forNode(standby, 0).fetchStatusCode("/v2/status")).isEqualTo(204);
       ledger.finishAndVerify(promoted, ledger.getAcknowledgedCounts());
+      TestCluster.waitUntil(
+          "the standby's first backup",
+          () -> runOn(standby, "backup", "status").output().contains("has completed"));
       assertThat(Keys.getCounter(MessageLedger.createInstance(promoted, "new", "")))
           .isGreaterThan(Keys.getCounter(lateInstanceKey));
       assertThat(
