@@ -111,6 +111,28 @@ the replica continues as one with a damaged store. With 591 of 900 MiB used, a r
 A receiver waited while anything was reserved. On a disk that was 73% full, it spent 50 of 70 s compacting the stores that it was about to
 replace, and under load compactions never pause. It now waits only for other snapshots before it deletes the outdated store.
 
+## Commits during a snapshot
+
+A group of three that [loses a voter while another receives a snapshot](bugs/commits-wait-for-a-snapshot.md) could not commit until that had arrived.
+
+| Option | Stall with 6 GB | Verdict |
+| --- | --- | --- |
+| Keep the received tables under a new leader | The rest of the transfer: up to 55 s | Not built. Replicas have different tables, so it needs a transfer by key range |
+| Exempt the awaited snapshot from all limits | About 40 s at the 150 MB/s of these VMs | Not built |
+| Every receiver starts a new log at once | None | It would fill its log for nothing in the usual case, and always give up its store |
+| Close the replica, reset its log and open it again | About 1 s | Unsafe: it would forget the answers of its admission, which bound its votes |
+| **The receiver skips to the leader's commit index, only while commits wait for it** | About 1 s | Chosen |
+
+No new state was needed. A store below the log's base is what a restart finds after lost writes, and such a replica already votes, acknowledges entries up to `log-retention`, and hands any leadership to an intact one.
+The running transfer continues as its repair. Release 0.3.0 ignores the new field and knows all resulting states, so there is no gate.
+
+It is safe because the receiver lacks the entry to which it skips. A quorum without it has therefore committed that entry, and holds all before it. Its own log keeps every later entry until the repair.
+If the leader fails too and the third voter returns, the receiver wins the election, sends those entries and hands over.
+
+The price: if both other disks are then destroyed, `--accept-data-loss` has no outdated state to continue from, and the partition needs a backup. A snapshot that does not fit beside the outdated store has the same price.
+
+With a snapshot rate of 30 or 100 KB/s, 1,000 seeds of `RandomizedFaultTest` skipped about 340 times without a violation.
+
 ## Suspicions
 
 - Each start deleted the log of a removed replica and then wrote its tombstone again. A crash in between lost it, and outdated metadata

@@ -170,7 +170,9 @@ final class StateApplier implements ApplyBatcher.Participant {
     requestApply();
   }
 
-  /** Requires suspended writes. {@code newStore} is durable at {@code state}. */
+  /**
+   * Requires that no write can run. {@code newStore} is durable at {@code state}, or unreadable.
+   */
   void replaceStore(KeyValueStore newStore, RaftAppliedState state) {
     store = newStore;
     applied = state;
