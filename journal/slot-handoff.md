@@ -85,6 +85,21 @@ Per-second samples of each thread show what remains. In most of the busiest seco
 vCPU, and its event loop ran 50% of the time and waited for a CPU another 35%. That lasted for about the first 40 s. The state writer stayed near 10% or
 less there, so the copy itself is cheap at this rate. Fewer compiler threads and `-XX:PerMethodTrapLimit=0` were not tried.
 
+## Moves that fell behind the load
+
+The first run of `bin/full-size` with 48 nodes had not grown from 16 to 64 partitions after nine kills and about 200 s, with only 200,000 instances. Three reductions multiplied:
+
+| Reduction | A move's rate |
+| --- | --- |
+| Up to twelve moves shared one node's `move-rate`, even on different nodes | 4 MiB/s |
+| Control quartered it, because some follower's node was congested | 1 MiB/s |
+| The source's throttle was at its minimum, for the same congestion | 128 KiB/s |
+
+The run did not record the rates; these follow from the code for a machine that was 90% busy. Sixteen such moves copy 2 MiB/s, while the messages of scale 1 add 10 MB/s.
+
+A move now gets a quarter of `move-rate`, as the four that may write to one node always did on small clusters. Control reduces that only if neither leader is congested, because the source otherwise throttles itself.
+The lowest rate is then 1.5 MiB/s, and the highest 12. Moves of 24 MiB/s had raised p99 [from 140 to 196 ms](where-the-time-goes.md#resize).
+
 ## Hundreds of partitions on three nodes
 
 Three nodes and `bench --scale 0.03` shared a VM of 8 vCPUs. Each row is one run from 4 partitions, with a window of 60 s.

@@ -119,7 +119,7 @@ At 200 million instances, 64 partitions grew to 96 at scale 1, with three kills.
 | Measure | Result |
 | --- | --- |
 | Moved | 79 GB: half after 196 s, 90% after 374 s. The limit of 32 moves at 24 MiB/s is 98 s |
-| The tail | One target, which received slots at about half the rate of the others. The run was ended after 497 s, with 6 of 5,440 slots left, and the load after 378 s |
+| The tail | One target, which received slots at about half the rate of the others. It took one slot of 14 MB every 1.5 s. The observer's samples show that the resize finished after 505 s. The load had ended after 378 s |
 | Publish p50, p99, p99.9, ms | 61, 331, 1,001, against 27, 140, 263 without a resize |
 | The nodes' CPU | 1.73 vCPUs, against 0.93 |
 | Stalls of the kills, ms | 665, 862, and 10,430: that group's third replica was still receiving a snapshot |

@@ -47,13 +47,9 @@ final class MoveScheduler {
     }
   }
 
-  /**
-   * A source sees the congestion of the two leaders itself, but not that of a target's follower,
-   * whose node may lead other partitions.
-   */
   void adjustRates() {
     for (SlotMove move : state.getActiveMoves()) {
-      long rate = getBytesPerSecond(move.getTargetPartitionId());
+      long rate = getBytesPerSecond(move.getSourcePartitionId(), move.getTargetPartitionId());
       if (rate != move.getMaxBytesPerSecond()) {
         state.putMove(move.toBuilder().setMaxBytesPerSecond(rate).build());
       }
@@ -91,7 +87,7 @@ final class MoveScheduler {
           mover.space.selectAffordableRange(
               slots, Math.min(maxSlotCount, -balance.getExcess(targetId)), targetId);
       if (range != null) {
-        mover.startMove(range, sourceId, targetId, getBytesPerSecond(targetId));
+        mover.startMove(range, sourceId, targetId, getBytesPerSecond(sourceId, targetId));
         reserveTarget(targetId);
         targets.remove();
         return;
@@ -114,9 +110,21 @@ final class MoveScheduler {
     getNodeIds(targetId).forEach(nodeId -> rateByNode.merge(nodeId, bytesPerSecond, Long::sum));
   }
 
-  private long getBytesPerSecond(int targetId) {
-    return Math.ceilDiv(
-        bytesPerSecond, hasCongestedFollower(targetId) ? CONGESTED_RATE_DIVISOR : 1);
+  /**
+   * A source throttles itself for the congestion of the two leaders, but does not see that of a
+   * target's follower, whose node may lead other partitions. Both reductions together would let a
+   * move on a busy cluster fall behind the growth of its slots.
+   */
+  private long getBytesPerSecond(int sourceId, int targetId) {
+    boolean isReduced =
+        hasCongestedFollower(targetId)
+            && !hasCongestedLeader(sourceId)
+            && !hasCongestedLeader(targetId);
+    return Math.ceilDiv(bytesPerSecond, isReduced ? CONGESTED_RATE_DIVISOR : 1);
+  }
+
+  private boolean hasCongestedLeader(int partitionId) {
+    return mover.statistics.getReport(partitionId).getIsCongested();
   }
 
   private boolean hasCongestedFollower(int targetId) {

@@ -18,12 +18,6 @@ public final class SlotMover {
   /** The moves that write to one node at a time, on average. They share its rate limit. */
   static final int MAX_MOVES_PER_NODE = 4;
 
-  /**
-   * Up to this many moves share one node's rate limit, even on different nodes. Faster moves would
-   * take CPU time from clients without need. Beyond it, the total rate grows with the cluster.
-   */
-  private static final int MAX_RATE_DIVISOR = 12;
-
   private static final long MOVE_BYTES = 16 << 20;
   private static final int MAX_SLOTS_PER_MOVE = 128;
 
@@ -123,7 +117,7 @@ public final class SlotMover {
   /** Returns the rate limit of each of {@code pairCount} moves between distinct partitions. */
   long getMoveBytesPerSecond(int pairCount) {
     return Math.max(
-        1, nodeBytesPerSecond / Math.min(countParallelMoves(pairCount), MAX_RATE_DIVISOR));
+        1, nodeBytesPerSecond / Math.min(countParallelMoves(pairCount), MAX_MOVES_PER_NODE));
   }
 
   private void recordOutcome(SlotMove move) {

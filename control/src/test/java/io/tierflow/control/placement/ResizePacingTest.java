@@ -111,7 +111,7 @@ class ResizePacingTest {
     }
     assertThat(state.getActiveMoves())
         .hasSize(16)
-        .allMatch(move -> move.getMaxBytesPerSecond() == 4 << 20);
+        .allMatch(move -> move.getMaxBytesPerSecond() == 12 << 20);
     SlotMove move = state.getActiveMoves().getFirst();
     int followerId =
         Groups.getNodeIds(state.getGroup(move.getTargetPartitionId()).getTarget()).getLast();
@@ -129,8 +129,24 @@ class ResizePacingTest {
               .build());
       coordinator.advanceResize();
       assertThat(state.findMove(move.getEpoch()).getMaxBytesPerSecond())
-          .isEqualTo(isCongested ? 1 << 20 : 4 << 20);
+          .isEqualTo(isCongested ? 3 << 20 : 12 << 20);
     }
+  }
+
+  @Test
+  void leavesTheRateToTheSourceWhileAllPartitionsAreCongested() throws RefusalException {
+    coordinator.startResize(64);
+    for (int step = 0; step < 16; step++) {
+      electPreferredLeaders();
+      for (Group group : state.getLivePartitions()) {
+        statistics.offerReport(
+            GroupReport.newBuilder().setGroupId(group.getGroupId()).setIsCongested(true).build());
+      }
+      coordinator.advanceResize();
+    }
+    assertThat(state.getActiveMoves())
+        .hasSize(16)
+        .allMatch(move -> move.getMaxBytesPerSecond() == 12 << 20);
   }
 
   private void electPreferredLeaders() {
