@@ -22,30 +22,7 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated BPMN workflow cluster for Zeebe clients.",
     versionProvider = Main.VersionProvider.class,
     mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      NodeCommand.class,
-      ClusterCommand.class,
-      LocalCommand.class,
-      StatusCommand.class,
-      ResizeCommand.class,
-      UpgradeCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      StandbyCommand.class,
-      CertificatesCommand.class,
-      DeployCommand.class,
-      ResourceCommand.class,
-      DecisionCommand.class,
-      InstanceCommand.class,
-      MessageCommand.class,
-      IncidentCommand.class,
-      BatchCommand.class,
-      HistoryCommand.class,
-      ExportCommand.class,
-      AutoComplete.GenerateCompletion.class
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
@@ -62,7 +39,11 @@ public final class Main {
       System.err.println("Error: An argument is not valid UTF-8, or contains U+FFFD");
       System.exit(CommandLine.ExitCode.USAGE);
     }
-    CommandLine command = createCommandLine();
+    // Reflecting on all commands would delay a restart, during which groups can lack a majority.
+    CommandLine command =
+        arguments.length > 0 && arguments[0].equals("node")
+            ? createRootCommand(NodeCommand.class)
+            : createCommandLine();
     int exitCode = command.execute(arguments);
     command.getOut().flush();
     // System.out does not throw when a write fails.
@@ -83,14 +64,40 @@ public final class Main {
   }
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .addSubcommand(new BenchCommand(new AdminSlotDirectory()))
-        .addSubcommand(
-            new ChaosCommand(
-                directory -> new LocalClusterUnderTest(LocalCluster.open(directory)),
-                new AdminSlotDirectory()))
-        .setExpandAtFiles(false)
-        .setExecutionExceptionHandler(Main::reportFailure);
+    return createRootCommand(
+        DemoCommand.class,
+        NodeCommand.class,
+        ClusterCommand.class,
+        LocalCommand.class,
+        StatusCommand.class,
+        ResizeCommand.class,
+        UpgradeCommand.class,
+        BackupCommand.class,
+        RestoreCommand.class,
+        StandbyCommand.class,
+        CertificatesCommand.class,
+        DeployCommand.class,
+        ResourceCommand.class,
+        DecisionCommand.class,
+        InstanceCommand.class,
+        MessageCommand.class,
+        IncidentCommand.class,
+        BatchCommand.class,
+        HistoryCommand.class,
+        ExportCommand.class,
+        AutoComplete.GenerateCompletion.class,
+        new BenchCommand(new AdminSlotDirectory()),
+        new ChaosCommand(
+            directory -> new LocalClusterUnderTest(LocalCluster.open(directory)),
+            new AdminSlotDirectory()));
+  }
+
+  /** Each of {@code subcommands} is a command or its class. */
+  private static CommandLine createRootCommand(Object... subcommands) {
+    CommandLine root = new CommandLine(new Main());
+    // Only the constructor of CommandLine applies the model transformers.
+    Arrays.stream(subcommands).map(CommandLine::new).forEach(root::addSubcommand);
+    return root.setExpandAtFiles(false).setExecutionExceptionHandler(Main::reportFailure);
   }
 
   private static int reportFailure(
