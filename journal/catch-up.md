@@ -131,7 +131,7 @@ If the leader fails too and the third voter returns, the receiver wins the elect
 
 The price: if both other disks are then destroyed, `--accept-data-loss` has no outdated state to continue from, and the partition needs a backup. A snapshot that does not fit beside the outdated store has the same price.
 
-With a snapshot rate of 30 or 100 KB/s, 1,000 seeds of `RandomizedFaultTest` skipped about 340 times without a violation.
+With snapshot rates of 30 to 100 KB/s, 2,500 seeds of `RandomizedFaultTest` skipped about 800 times without a lost or conflicting write. At those rates, a fifth of them exceeded the test's timeouts while a transfer was running, as they do without the change.
 
 ## Suspicions
 
