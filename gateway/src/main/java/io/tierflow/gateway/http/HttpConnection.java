@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ClientConnection;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
+    // A socket that has failed a write can still hold requests. The end of its input closes it.
+    channel.config().setAutoClose(false);
     pipelinedBodies = server.uploadBudget.createTransfer(this::abortPipeline);
     unsentResponse = server.responseBudget.createTransfer(this::resetChannel);
   }
@@ -226,7 +229,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       // A client that is told of the end repeats its later requests on another connection.
       if (!isKeepAlive) {
         resetChannel();
-      } else if (!write.isSuccess()) {
+      } else if (!write.isSuccess() && !(write.cause() instanceof IOException)) {
         channel.close();
       }
       finishCall(call);
