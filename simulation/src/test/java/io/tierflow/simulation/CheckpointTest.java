@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
@@ -103,6 +104,34 @@ class CheckpointTest {
     move.waitForEvent("the acquisition", () -> !lastAcks.isEmpty());
     scenario.network.removeFilter(metadataFilter);
 
+    move.waitForOwner(SlotMoveScenario.TARGET_ID);
+    move.cancelResize();
+    waitForCuts(scenario);
+  }
+
+  @Test
+  void acknowledgementCarriesACheckpointThatArrivesBeforeItsChunkIsProposed() {
+    SlotMoveScenario move = new SlotMoveScenario(1);
+    Scenario scenario = move.scenario;
+    move.createMovingRegister();
+    List<Envelope> chunks = move.recordMessages(CHUNK);
+    Filter chunkFilter = scenario.dropMessages(CHUNK);
+    move.resizeUntil(CHUNK);
+    Filter metadataFilter = raiseCheckpointOnlyIn(scenario, Groups.CONTROL_GROUP_ID);
+    long checkpoint = scenario.cluster.getNewestMetadata().getCheckpoint();
+    List<Envelope> acks = move.recordMessages(envelope -> envelope.getHandoff().hasAck());
+    Machine source = scenario.getLeader(SlotMoveScenario.SOURCE_ID);
+    Machine target = scenario.getLeader(SlotMoveScenario.TARGET_ID);
+    Envelope chunk = chunks.getFirst();
+    assertThat(chunk.getCheckpoint()).isLessThan(checkpoint);
+
+    // Both arrive in one iteration of the event loop, and so before the entry's proposal.
+    scenario.deliverMessage(source, target, chunk);
+    scenario.deliverMessage(source, target, chunk.toBuilder().setCheckpoint(checkpoint).build());
+    move.waitForEvent("an acknowledgement", () -> !acks.isEmpty());
+
+    assertThat(acks.getFirst().getCheckpoint()).isEqualTo(checkpoint);
+    List.of(chunkFilter, metadataFilter).forEach(scenario.network::removeFilter);
     move.waitForOwner(SlotMoveScenario.TARGET_ID);
     move.cancelResize();
     waitForCuts(scenario);

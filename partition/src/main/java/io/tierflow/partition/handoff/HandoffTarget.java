@@ -55,19 +55,19 @@ public final class HandoffTarget {
             .setUptime(state.clock.getUptime())
             .setIsCongested(state.environment.congestion.isCongested())
             .build();
-    Envelope envelope =
-        state
-            .counters
-            .causalContext
-            .createEnvelope()
-            .setHandoff(
-                HandoffMessage.newBuilder()
-                    .setToPartitionId(chunk.getSourcePartitionId())
-                    .setAck(ack))
+    HandoffMessage message =
+        HandoffMessage.newBuilder()
+            .setToPartitionId(chunk.getSourcePartitionId())
+            .setAck(ack)
             .build();
     // Waiting for the store bounds the unapplied chunks, which the acquisition has to wait for.
-    Runnable sendAck = () -> state.environment.context.network().send(fromNodeId, envelope);
-    state.runAfterCommit(() -> state.pipeline.runAfterApply(sendAck));
+    state.runAfterCommit(() -> state.pipeline.runAfterApply(() -> sendAck(fromNodeId, message)));
+  }
+
+  /** The checkpoint is read only now, because it can rise until the chunk's entry is proposed. */
+  private void sendAck(int nodeId, HandoffMessage message) {
+    Envelope envelope = state.counters.causalContext.createEnvelope().setHandoff(message).build();
+    state.environment.context.network().send(nodeId, envelope);
   }
 
   /** Deletes the staged records of an aborted move, and closes it against late chunks. */
