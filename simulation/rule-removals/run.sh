@@ -37,15 +37,17 @@ compile_patch() {
     "${source_files[@]/#/$scratch_directory/$1/}"
 }
 
-# Writes the log $2 of rule $1. The other arguments select the tests.
+# Writes the log $2 of rule $1. The other arguments select the tests. A test of a known issue fails
+# when a removal ends that issue, which shows nothing about the rule's safety.
 run_tests() {
   "$JAVA_HOME/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
     -cp "$scratch_directory/$1/classes:$classpath" \
     -Dsimulation.seeds="${SEEDS:-1-64}" -Dsimulation.faults="${FAULTS-RESIZE,HANDOFF_FAILURE}" \
-    -Djunit.jupiter.execution.parallel.enabled=true \
+    -Dsimulation.failFast=true -Djunit.jupiter.execution.parallel.enabled=true \
     -Djunit.jupiter.execution.parallel.mode.default=concurrent \
     org.junit.platform.console.ConsoleLauncher execute --disable-ansi-colors --details=summary \
-    --fail-if-no-tests --fail-fast "${@:3}" >"$output_directory/$1-$2.log" 2>&1
+    --fail-if-no-tests --fail-fast --exclude-tag=known-issue "${@:3}" \
+    >"$output_directory/$1-$2.log" 2>&1
 }
 
 # Returns 0 unless the test that the patch of rule $1 names fails.
@@ -62,7 +64,7 @@ run_named_test() {
 # Returns 0 if all scenarios and seeds pass.
 run_simulator() {
   run_tests "$1" scenarios --select-package=io.tierflow.simulation \
-    --include-classname='.*\.(Arbiter|Archive|Standby|BackupCut|BackupRestore|Checkpoint|Cleanup|ClusterInit|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' &&
+    --include-classname='.*\.(Arbiter|Archive|Standby|BackupCut|BackupRestore|Checkpoint|Cleanup|ClusterInit|EventSimulation|RandomArchive|Reclamation|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' &&
     run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest
 }
 

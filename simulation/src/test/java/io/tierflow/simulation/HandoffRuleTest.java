@@ -62,6 +62,24 @@ class HandoffRuleTest {
     move.completeMoveAndVerify();
   }
 
+  /** Without clients, the first acknowledgements already permit the release. */
+  @Test
+  void lastChunkWaitsForTheCommitOfTheRelease() {
+    move.createMovingRegister();
+    List<Envelope> lastChunks = move.recordMessages(LAST_CHUNK);
+    move.resizeUntil(ACK);
+    Filter filter =
+        dropMessagesFrom(
+            scenario.getLeader(SOURCE_ID),
+            envelope -> envelope.getRaft().hasAppend() && isForSource(envelope));
+
+    scenario.runForMillis(200);
+
+    assertThat(lastChunks).isEmpty();
+    scenario.network.removeFilter(filter);
+    move.waitForOwner(TARGET_ID);
+  }
+
   @Test
   void sourceAndThenTargetFailAtTheChangeOfOwner() {
     Filter filter = scenario.dropMessages(LAST_CHUNK);

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Runs ranges of seeds in parallel, and prints each failure with its seed. */
 final class SeedRunner {
   private static final int MAX_MESSAGE_LENGTH = 400;
+  private static final boolean FAILS_FAST = Boolean.getBoolean("simulation.failFast");
 
   private final LongFunction<Summary> simulation;
   private final SortedMap<Long, Throwable> failuresBySeed = new ConcurrentSkipListMap<>();
@@ -55,6 +56,9 @@ final class SeedRunner {
   }
 
   private void runSeed(long seed) {
+    if (FAILS_FAST && !failuresBySeed.isEmpty()) {
+      return;
+    }
     try {
       summaries.add(simulation.apply(seed));
     } catch (RuntimeException | Error failure) {
