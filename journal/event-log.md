@@ -100,7 +100,7 @@ The engine leases a job to a gateway, which chooses the worker, and a result has
 | The delivering gateway adds it to the result | Behind a load balancer, most results pass another gateway |
 | The gateway reports it beside the delivery | The first choice. A result through another gateway overtook it, or a kill lost it: in a run with three kills and a resize, 4 of 76,383 completed jobs had no name |
 | The lease has the name if the subscription has only one | Free for the Java client's default, but the Node.js SDK names each worker, so it would be a second path |
-| **Deliver only after the name has committed** | Chosen. Exact, for one more commit in each job's latency from the level `elements` on. If the partition does not answer for 10 s, the job is returned |
+| **Deliver only after the name has committed** | Chosen. Exact, for one more commit in each job's latency from the level `elements` on. The job is returned if its lease ends first |
 
 ## Not done
 

@@ -89,6 +89,9 @@ B-tree insertions. An instance had 11 entries on 6 pages: its row, three tokens,
 
 Two thirds of the remaining time are SQLite's six insertions per instance.
 
+I had expected the searches to work unchanged on a view that joins the sets. SQLite's did, but PostgreSQL assumed sets of equal size, and took 1.2 to 6 s for an element with 104 of 1 million instances.
+A search therefore first lists the sets of its element.
+
 A large transaction would make the checkpoint's fsync stall the Raft log, so the writer first syncs SQLite's log in ranges of 4 MiB ([measured](history-cost.md#checkpoints-stalled-the-raft-log) as "ten parts").
 The main file is still synced at once. Pacing that needs a checkpoint without a sync, after which an interrupted writer could delete the log of pages that are not on disk.
 

@@ -1,5 +1,8 @@
 package io.tierflow.gateway.jobs;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.ArrayDeque;
@@ -136,6 +139,7 @@ final class HeldJobs {
    */
   List<LeasedJob> takeJobs(int maxJobs, Worker worker) {
     List<LeasedJob> taken = new ArrayList<>();
+    long minRemainingMillis = DAYS.toMillis(1);
     long sizeBytes = 0;
     while (taken.size() < maxJobs && !jobs.isEmpty()) {
       HeldJob held = jobs.getFirst();
@@ -153,9 +157,11 @@ final class HeldJobs {
         settleJob(removeOldestJob(), worker);
         taken.add(held.job());
         worker.receiver.onLeaseAssigned(remainingMillis);
+        minRemainingMillis = Math.min(minRemainingMillis, remainingMillis);
         sizeBytes += held.getSizeBytes();
       }
     }
+    worker.takenJobsExpiryNanos = host.getNanos() + MILLISECONDS.toNanos(minRemainingMillis);
     return taken;
   }
 

@@ -12,6 +12,9 @@ abstract class Worker implements JobHandle {
   /** The capacity that the subscription's total includes. */
   int countedCapacity;
 
+  /** When the first lease expires among the jobs that it has taken last. */
+  long takenJobsExpiryNanos;
+
   private boolean isClosed;
   private long bufferedBytes;
 

@@ -1,71 +1,114 @@
 package io.tierflow.gateway.jobs;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tierflow.gateway.jobs.JobHost.CommandResult;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.UpdateJob;
-import java.util.ArrayList;
+import io.tierflow.runtime.EventLoop;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a worker's name in the jobs that have events, before the worker gets them. Only this
  * gateway knows the name, and the result can pass another one. See journal/event-log.md.
  */
 final class WorkerReport {
-  private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_TIMEOUT_MILLIS = 10_000;
 
   private final JobHost host;
   private final Worker worker;
-  private final List<LeasedJob> deliverableJobs;
   private final Runnable onNoJob;
-  private int pendingCount;
+  private final long expiryNanos;
+  private final Set<LeasedJob> deliverableJobs;
+  private final Set<LeasedJob> pendingJobs = new LinkedHashSet<>();
+  private EventLoop.@Nullable Timer gatherTimer;
 
   private WorkerReport(JobHost host, Worker worker, List<LeasedJob> jobs, Runnable onNoJob) {
     this.host = host;
     this.worker = worker;
-    this.deliverableJobs = new ArrayList<>(jobs);
     this.onNoJob = onNoJob;
+    expiryNanos = worker.takenJobsExpiryNanos;
+    deliverableJobs = new LinkedHashSet<>(jobs);
+    jobs.stream().filter(LeasedJob::getRecordsWorker).forEach(pendingJobs::add);
   }
 
   /**
-   * Passes {@code jobs} to the receiver of {@code worker} in a later task. A job whose partition
-   * does not answer, or whose stream has ended, is returned instead, and {@code onNoJob} runs if
-   * that leaves none.
+   * Passes {@code jobs}, which {@code worker} has just taken, to its receiver in a later task. A
+   * job is returned instead if its name is not stored in time, or its lease or its stream has
+   * ended. {@code onNoJob} runs if that leaves none.
    */
   static void deliverJobs(JobHost host, Worker worker, List<LeasedJob> jobs, Runnable onNoJob) {
-    WorkerReport report = null;
     for (LeasedJob job : jobs) {
       if (job.getRecordsWorker() && !worker.receiver.getWorkerName().isEmpty()) {
-        report = report == null ? new WorkerReport(host, worker, jobs, onNoJob) : report;
-        report.sendName(job);
+        new WorkerReport(host, worker, jobs, onNoJob).sendNames();
+        return;
       }
     }
-    if (report == null) {
-      host.deferCallback(() -> worker.receiver.onJobs(jobs));
+    host.deferCallback(() -> worker.receiver.onJobs(jobs));
+  }
+
+  private void sendNames() {
+    long timeoutMillis =
+        Math.clamp(NANOSECONDS.toMillis(expiryNanos - host.getNanos()), 1, MAX_TIMEOUT_MILLIS);
+    for (LeasedJob job : pendingJobs) {
+      UpdateJob.Builder update =
+          UpdateJob.newBuilder()
+              .setJobKey(job.getLease().getJobKey())
+              .setLeaseId(job.getLease().getLeaseId())
+              .setWorker(worker.receiver.getWorkerName());
+      host.submitCommand(
+          Request.newBuilder().setUpdateJob(update),
+          timeoutMillis,
+          result -> onResult(job, result));
     }
+    limitGathering();
   }
 
-  private void sendName(LeasedJob job) {
-    UpdateJob.Builder update =
-        UpdateJob.newBuilder()
-            .setJobKey(job.getLease().getJobKey())
-            .setLeaseId(job.getLease().getLeaseId())
-            .setWorker(worker.receiver.getWorkerName());
-    pendingCount++;
-    host.submitCommand(
-        Request.newBuilder().setUpdateJob(update), TIMEOUT_MILLIS, result -> onResult(job, result));
-  }
-
-  /** A lease that has ended meanwhile is delivered, like one that ends on its way to the worker. */
   private void onResult(LeasedJob job, CommandResult result) {
-    if (result == CommandResult.INCONCLUSIVE
-        || (worker instanceof StreamWorker && worker.isClosed())) {
-      deliverableJobs.remove(job);
-      worker.subscription.broker.returnJobs(List.of(job), () -> {});
+    if (!pendingJobs.remove(job)) {
+      return;
     }
-    if (--pendingCount == 0) {
-      host.deferCallback(
-          deliverableJobs.isEmpty() ? onNoJob : () -> worker.receiver.onJobs(deliverableJobs));
+    if (result != CommandResult.APPLIED) {
+      returnJobs(List.of(job));
     }
+    if (pendingJobs.isEmpty()) {
+      finishReport();
+    } else {
+      limitGathering();
+    }
+  }
+
+  /** A job that is ready waits for other partitions as long as in a poll that gathers jobs. */
+  private void limitGathering() {
+    if (gatherTimer == null && deliverableJobs.size() > pendingJobs.size()) {
+      long delayMillis =
+          Math.min(
+              worker.subscription.selection.timeoutMillis() / 10, PollRequest.FINAL_CHECK_MILLIS);
+      gatherTimer = host.scheduleTask(MILLISECONDS.toNanos(delayMillis), this::finishReport);
+    }
+  }
+
+  private void finishReport() {
+    if (gatherTimer != null) {
+      gatherTimer.cancel();
+    }
+    boolean isLate =
+        host.getNanos() >= expiryNanos || (worker instanceof StreamWorker && worker.isClosed());
+    returnJobs(List.copyOf(isLate ? deliverableJobs : pendingJobs));
+    pendingJobs.clear();
+    host.deferCallback(
+        deliverableJobs.isEmpty()
+            ? onNoJob
+            : () -> worker.receiver.onJobs(List.copyOf(deliverableJobs)));
+  }
+
+  private void returnJobs(List<LeasedJob> jobs) {
+    jobs.forEach(deliverableJobs::remove);
+    worker.subscription.broker.returnJobs(jobs, () -> {});
   }
 }

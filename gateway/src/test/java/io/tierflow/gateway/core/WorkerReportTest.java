@@ -6,6 +6,7 @@ import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.testing.FakeJobs;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class WorkerReportTest {
   private static final JobSelection SELECTION = new JobSelection(FakeJobs.TYPE, 300_000, List.of());
 
-  private final CoreFixture fixture = new CoreFixture(1, 1);
+  private final CoreFixture fixture = new CoreFixture(1, 2);
   private final FakeJobs jobs = fixture.cluster.jobs;
   private final GatewayCore core = fixture.addGateway();
   private final Receiver receiver = new Receiver();
@@ -27,7 +28,7 @@ class WorkerReportTest {
 
     @Override
     public void onLeaseAssigned(long remainingMillis) {
-      fixture.cluster.deposeLeader(1);
+      fixture.cluster.deposeLeader(fixture.cluster.getOwner(0));
     }
 
     @Override
@@ -51,6 +52,25 @@ class WorkerReportTest {
   void createJob() {
     jobs.recordsWorker = true;
     jobs.createJob(0, "");
+  }
+
+  @Test
+  void jobWhoseLeaseExpiresMeanwhileIsNotDelivered() {
+    core.pollJobs(new JobSelection(FakeJobs.TYPE, 500, List.of()), 1, 30_000, receiver);
+    electLeaderAfter(1_000);
+
+    assertThat(receiver.answers).containsExactly("refusal");
+  }
+
+  @Test
+  void stoppedPartitionDoesNotHoldTheJobOfAnother() {
+    jobs.createJob(Slots.COUNT - 1, "");
+    core.pollJobs(new JobSelection(FakeJobs.TYPE, 5_000, List.of()), 2, -1, receiver);
+    fixture.runMillis(1_000);
+    assertThat(receiver.answers).containsExactly("job of ada");
+    electLeaderAfter(0);
+
+    assertThat(jobs.returnedLeaseIds).hasSize(1);
   }
 
   @Test
@@ -85,7 +105,7 @@ class WorkerReportTest {
 
   private void electLeaderAfter(long delayMillis) {
     fixture.runMillis(delayMillis);
-    core.onLeaderHint(fixture.cluster.electLeader(1));
+    core.onLeaderHint(fixture.cluster.electLeader(fixture.cluster.getOwner(0)));
     fixture.runMillis(3_000);
   }
 }

@@ -10,7 +10,6 @@ import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
 import io.tierflow.history.store.Sql;
-import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Level;
 import java.util.ArrayList;
@@ -135,13 +134,10 @@ final class FilterParser {
     if (Boolean.TRUE.equals(hasIncident) && (isActive || state == null)) {
       conditions.add(requireRow(Entity.INCIDENT, List.of(idTest, IS_ACTIVE)));
     } else if (isActive && hasIncident == null) {
-      // PostgreSQL's statistics apply only to a known value.
       Sql test =
-          onlyId != null
-              ? createSql("element_hash = ?", StoredText.hashText(onlyId))
-              : formatSql(
-                  "element_hash IN (SELECT element_hash FROM %s WHERE %s)",
-                  Table.ELEMENT_TOTAL, idTest);
+          formatSql(
+              "element_hash IN (SELECT element_hash FROM %s WHERE %s)",
+              Table.ELEMENT_TOTAL, idTest);
       conditions.add(
           createRelation(Table.TOKEN_VIEW, Column.INSTANCE_KEY, Column.INSTANCE_KEY, test, onlyId));
     } else if (id != null || state != null || hasIncident != null) {

@@ -90,8 +90,9 @@ public final class Searches {
     return runInSnapshot((session, coverage) -> {
       Planner planner = new Planner(database, session, fewRowCount);
       ObjectNode index = coverage.describeCoverage(filter, filter.level(), true);
-      long totalCount = new Totals(planner).countItems(entity, filter);
-      return pages.readPage(planner, filter, totalCount).set("index", index);
+      Filter resolved = planner.resolveTokenSets(filter);
+      long totalCount = new Totals(planner).countItems(entity, resolved);
+      return pages.readPage(planner, resolved, totalCount).set("index", index);
     });
   }
 
@@ -150,7 +151,7 @@ public final class Searches {
             List.of(new Condition(scope, scope, null, Set.of(scopeColumn), true, null)),
             Level.INSTANCES);
     return runInSnapshot((session, coverage) -> {
-      Totals totals = new Totals(new Planner(database, session, fewRowCount));
+      Planner planner = new Planner(database, session, fewRowCount);
       ObjectNode index = coverage.describeCoverage(scopeFilter, filter.level(), true);
       if (filter.level() == Level.INSTANCES) {
         // Below this level, ended elements are not counted.
@@ -158,7 +159,10 @@ public final class Searches {
       }
       ObjectNode answer = JsonNodeFactory.instance.objectNode();
       answer.set(
-          "items", totals.countByElement(scope, scopeColumn == Column.DEFINITION_KEY, filter));
+          "items",
+          new Totals(planner)
+              .countByElement(
+                  scope, scopeColumn == Column.DEFINITION_KEY, planner.resolveTokenSets(filter)));
       return answer.set("index", index);
     });
   }

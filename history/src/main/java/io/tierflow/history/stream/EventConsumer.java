@@ -19,7 +19,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventConsumer {
   private static final Logger LOG = LoggerFactory.getLogger(EventConsumer.class);
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** Parsed events take about seven times as much heap, which each collection copies. */
+  private static final int MAX_BATCH_BYTES = 2 << 20;
 
   /** The batches of a backlog are staged for this many lingers, and then written together. */
   private static final int LINGERS_PER_BACKLOG_WRITE = 4;
@@ -99,13 +101,16 @@ public final class EventConsumer {
           "The stream sent nothing for " + timing.idleTimeout().toMillis() + " ms");
     }
     long startNanos = pending.getFirstArrivalNanos();
-    List<ReadResponse> batch = readBatch(stream, pending, startNanos);
+    long lingerNanos = timing.linger().toNanos();
+    List<ReadResponse> batch = readBatch(stream, pending, startNanos + lingerNanos);
     Cursor cursor = writtenCursor;
     while (batch.stream().mapToLong(ReadResponse::getSerializedSize).sum() >= MAX_BATCH_BYTES
-        && System.nanoTime() - startNanos < LINGERS_PER_BACKLOG_WRITE * timing.linger().toNanos()) {
+        && System.nanoTime() - startNanos < LINGERS_PER_BACKLOG_WRITE * lingerNanos) {
       sink.stageResponses(batch);
       cursor = advanceCursor(cursor, batch);
-      batch = readBatch(stream, pending, System.nanoTime());
+      // After the linger, only a backlog fills the next batch this quickly.
+      long waitNanos = Math.max(startNanos + lingerNanos - System.nanoTime(), lingerNanos / 10);
+      batch = readBatch(stream, pending, System.nanoTime() + waitNanos);
     }
     sink.writeResponses(batch);
     cursor = advanceCursor(cursor, batch);
@@ -117,8 +122,8 @@ public final class EventConsumer {
   }
 
   private List<ReadResponse> readBatch(
-      EventStream stream, PendingResponses pending, long startNanos) throws InterruptedException {
-    long deadlineNanos = startNanos + timing.linger().toNanos();
+      EventStream stream, PendingResponses pending, long deadlineNanos)
+      throws InterruptedException {
     try {
       while (pending.getSizeBytes() < MAX_BATCH_BYTES && !stream.isWriteAwaited()) {
         long remainingNanos = deadlineNanos - System.nanoTime();

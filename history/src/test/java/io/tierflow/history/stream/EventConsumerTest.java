@@ -130,7 +130,7 @@ class EventConsumerTest {
                 NAME, source, () -> sink, new EventConsumer.Timing(hour, hour, hour)))) {
       consumer.waitUntil(() -> sink.writeCount.get() > 0);
     }
-    assertThat(sink.maxBatchSize).isEqualTo(4);
+    assertThat(sink.maxBatchSize).isEqualTo(2);
   }
 
   @Test

@@ -16,10 +16,10 @@ import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -59,10 +59,10 @@ final class LocalEventSource {
         () -> core.getControlPlane().submitRequest(operation, CONTROL_TIMEOUT_MILLIS, callback));
   }
 
-  /** It holds one decoded batch, and asks for the next one meanwhile. */
+  /** It holds one batch, and asks for the next one meanwhile. */
   final class LocalStream implements EventSource.EventStream, EventReader.Listener {
     private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
-    private final Queue<ReadResponse> responses = new ArrayDeque<>();
+    private Iterator<ReadResponse> responses = Collections.emptyIterator();
     private final List<Runnable> refreshCallbacks = new ArrayList<>();
 
     /** Confined to the loop. */
@@ -81,10 +81,12 @@ final class LocalEventSource {
     @Override
     public @Nullable ReadResponse pollResponse(Duration timeout)
         throws IOException, InterruptedException {
-      Delivery delivery =
-          responses.isEmpty() ? deliveries.poll(timeout.toNanos(), NANOSECONDS) : null;
+      if (responses.hasNext()) {
+        return responses.next();
+      }
+      Delivery delivery = deliveries.poll(timeout.toNanos(), NANOSECONDS);
       if (delivery == null) {
-        return responses.poll();
+        return null;
       }
       if (delivery.batch() == null) {
         deliveries.add(delivery);
@@ -94,19 +96,19 @@ final class LocalEventSource {
         throw new IOException(delivery.cause());
       }
       callReader(EventReader::requestBatch);
-      responses.addAll(delivery.batch().decodeResponses());
+      responses = delivery.batch().decodeResponses();
       refreshCallbacks.addAll(delivery.batch().refreshCallbacks());
-      return responses.poll();
+      return responses.next();
     }
 
     @Override
     public boolean isWriteAwaited() {
-      return responses.isEmpty() && !refreshCallbacks.isEmpty();
+      return !responses.hasNext() && !refreshCallbacks.isEmpty();
     }
 
     @Override
     public void onResponsesWritten() {
-      if (responses.isEmpty()) {
+      if (!responses.hasNext()) {
         refreshCallbacks.forEach(Runnable::run);
         refreshCallbacks.clear();
       }
