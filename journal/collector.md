@@ -26,3 +26,21 @@ On one node with 5 million live, a typical pause of 10 ms copied 13 to 18 MB in 
 which changes within seconds (index heads, event positions), and the write buffers' indexes. The rest is requests in flight, the overlay and the index writer's batch; the slowest node above is probably the one with the index. Applied log entries are already evicted at once.
 
 A pause of 8 ms every 1.5 s stops a node for 0.5% of the time. By calculation, that adds about 1 ms to p99 at scale 1, and 4 ms at scale 2. **So the pauses do not decide a p99 of 25 ms.** They do rule out 10 ms.
+
+A heap dump, filtered by the addresses of the survivor regions, confirmed that no single structure is worth moving: 64,000 objects on a node at scale 0.4, and 107,000 on the one with the index. Half of the bytes are the write buffers' arrays, which copy fast.
+With 5 million live and 2 GiB, ZGC served 43,000 messages/s of scale 2, against 59,000 for G1.
+
+## Full collections after a burst
+
+An overloaded node had full collections of 150 to 290 ms with only 200 MB live, and so had one whose disk stalled for 3 s. The 32,000 calls in flight survive their young collections and fill the old generation within a second.
+`NewRatio=1` kept eden at 448 MB all the same, so the collection that would have freed them had no room to copy into.
+
+One node of 4 cores with 600,000 live at scale 0.7 was stopped for 2 s, six times a run, on a busy machine. The first two rows alternated.
+
+| Young generation; pause goal | Full collections | Longest pause, ms | Sum of the pauses, s |
+| --- | --- | --- | --- |
+| Half of the heap; 20 ms | 3, 1 | 195, 219 | 2.5, 2.1 |
+| **20 to 50%; 150 ms** | 0, 0 | 67, 61 | 2.0, 1.5 |
+
+With 25 to 50% and the goal of 20 ms, G1 chose the minimum under overload. The pauses stayed at 42 ms, since they copy the calls in flight, and came twice as often: the collector took 25% of a core instead of 13.
+I had feared longer mixed collections from the higher goal, but they took 16 to 20 ms in the median and at most 34.
