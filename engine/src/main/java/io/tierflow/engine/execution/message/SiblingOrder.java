@@ -55,15 +55,18 @@ public final class SiblingOrder {
             .add(open);
       }
     }
-    List<SlotCommand.Builder> setOpens = new ArrayList<>(0);
     opensBySet.forEach((set, members) -> {
       DrainingKeys keys = set.instance().getDrainingKeys();
       members.forEach(member -> keys.addSubscription(getSubscription(set.instance(), member)));
-      DrainingKey.Builder draining = keys.getEntry(set.correlationKey());
+    });
+    List<SlotCommand.Builder> setOpens = new ArrayList<>(0);
+    opensBySet.forEach((set, members) -> {
+      DrainingKey.Builder draining =
+          set.instance().getDrainingKeys().getEntry(set.correlationKey());
       if (draining.getUndrainedCount() == 1) {
         draining.addUncoveredSubscriptionKeys(members.getFirst().getSubscription().getKey());
       } else {
-        setOpens.add(createSetOpen(execution, draining, members));
+        addSetOpens(execution, draining, members, setOpens);
       }
     });
     return setOpens;
@@ -136,34 +139,44 @@ public final class SiblingOrder {
     return requireNonNull(instance.findSubscription(open.getSubscription().getKey()));
   }
 
-  private static SlotCommand.Builder createSetOpen(
+  /** Adds the set of {@code members}, and one for each other process whose open was alone. */
+  private static void addSetOpens(
       TransactionContext execution,
       DrainingKey.Builder draining,
-      List<SlotCommand.Builder> members) {
+      List<SlotCommand.Builder> members,
+      List<SlotCommand.Builder> setOpens) {
     Transaction transaction = execution.getTransaction();
-    SlotCommand.Builder first = members.getFirst();
-    OpenSubscription.Builder open = first.getOpen().toBuilder().setIsSet(true);
+    SlotCommand.Builder set = createSetOpen(transaction, draining, members.getFirst());
     List<Long> uncoveredKeys = List.copyOf(draining.getUncoveredSubscriptionKeysList());
     draining.clearUncoveredSubscriptionKeys();
     for (long key : uncoveredKeys) {
-      // Its open may still be on its way. That of another process may be of this transaction.
+      // Its open may still be on its way.
       OutboxRecord entry = execution.getServices().outbox().findEntry(transaction, key);
-      if (entry != null
-          && entry.getCommand().getOpen().getCalledInstanceKey() == open.getCalledInstanceKey()) {
-        addSibling(open, entry.getCommand());
-      } else {
+      if (entry == null) {
         draining.addUncoveredSubscriptionKeys(key);
+      } else if (entry.getCommand().getOpen().getCalledInstanceKey()
+          == set.getOpen().getCalledInstanceKey()) {
+        addSibling(set.getOpenBuilder(), entry.getCommand());
+      } else {
+        SlotCommand.Builder otherSet = createSetOpen(transaction, draining, entry.getCommand());
+        addSibling(otherSet.getOpenBuilder(), entry.getCommand());
+        setOpens.add(otherSet);
       }
     }
     for (SlotCommand.Builder member : members) {
-      addSibling(open, member);
+      addSibling(set.getOpenBuilder(), member);
       member.getOpenBuilder().setIsInSet(true);
     }
+    setOpens.add(set);
+  }
+
+  private static SlotCommand.Builder createSetOpen(
+      Transaction transaction, DrainingKey.Builder draining, SlotCommandOrBuilder first) {
     long id = transaction.generateKey();
     draining.addPendingOpenIds(id);
     return SlotCommand.newBuilder()
         .setSubscription(first.getSubscription().toBuilder().setKey(id))
-        .setOpen(open);
+        .setOpen(first.getOpen().toBuilder().setIsSet(true));
   }
 
   private static void addSibling(OpenSubscription.Builder set, SlotCommandOrBuilder open) {

@@ -384,10 +384,9 @@ public final class Channel {
    * there, goes too early. All that it passes then match that message too, so none is settled.
    */
   private long findPredecessor(SubscriberGroup group, Subscriber subscriber) {
-    long waitStartMillis = subscriber.getWaitStartMillis();
     long key = group.lastSubscriberKey;
     for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
-      if (key == 0 || getSubscriber(key).getWaitStartMillis() <= waitStartMillis) {
+      if (key == 0 || !subscriber.waitsLongerThan(getSubscriber(key))) {
         return key;
       }
       key = getSubscriber(key).previousKey;
@@ -395,7 +394,7 @@ public final class Channel {
     long previousKey = 0;
     key = group.getFirstSubscriberKey();
     for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
-      if (getSubscriber(key).getWaitStartMillis() > waitStartMillis) {
+      if (subscriber.waitsLongerThan(getSubscriber(key))) {
         return previousKey;
       }
       previousKey = key;

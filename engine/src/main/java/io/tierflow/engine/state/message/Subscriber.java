@@ -73,6 +73,14 @@ public final class Subscriber {
   }
 
   /** A wait for a signal matches by position alone, so it starts after every expiry. */
+  /** The start of a wait includes its open's transit, so keys order one instance's calls. */
+  boolean waitsLongerThan(Subscriber other) {
+    return getRootInstanceKey() == other.getRootInstanceKey()
+            && getProcessInstanceKey() != other.getProcessInstanceKey()
+        ? getKey() < other.getKey()
+        : waitStartMillis < other.waitStartMillis;
+  }
+
   public boolean isForSignal() {
     return waitStartMillis == Long.MAX_VALUE;
   }
