@@ -160,7 +160,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Process startProcess(String... words) throws IOException {
-    return createCommand(prependLauncher(words))
+    ProcessBuilder command = createCommand(prependLauncher(words));
+    // An export must not find the state file of an earlier audit with the same addresses.
+    command.environment().put("XDG_STATE_HOME", directory.toString());
+    return command
         .redirectErrorStream(false)
         .redirectError(appendToFile(directory.resolve("commands.log")))
         .start();
