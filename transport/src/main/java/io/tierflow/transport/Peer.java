@@ -22,6 +22,9 @@ final class Peer {
   /** With the socket's own buffers, this bounds the bytes that a heartbeat can wait behind. */
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** As many bytes as Netty reads per iteration. With fewer, the loops' period limits the rate. */
+  private static final int MAX_WRITES_PER_ITERATION = 4;
+
   final PeerProcess process;
   private final NettyNetwork network;
   private final int nodeId;
@@ -120,11 +123,12 @@ final class Peer {
       queue.restartFragments();
     }
     Channel channel = connection.getChannel();
-    if (channel.isWritable()) {
-      connection.writeFrames(queue.encodeFrames(channel.alloc(), WRITE_BYTES));
-      if (!queue.isEmpty() && channel.isWritable()) {
+    for (int writeCount = 0; !queue.isEmpty() && channel.isWritable(); writeCount++) {
+      if (writeCount == MAX_WRITES_PER_ITERATION) {
         network.getLoop().execute(this::requestFlush);
+        return;
       }
+      connection.writeFrames(queue.encodeFrames(channel.alloc(), WRITE_BYTES));
     }
   }
 
