@@ -137,7 +137,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public void send(int nodeId, Envelope envelope) {
-    if (io.tierflow.runtime.Tune.a == 1) io.tierflow.runtime.Tune.count(envelope.hasRaft() ? envelope.getRaft().hasAppend() ? "append" : envelope.getRaft().hasFollowerStatus() ? "status" : "round" : envelope.hasRequests() ? (envelope.getRequests().getRequestsCount() > 0 ? "req" : "noreq") + (envelope.getRequests().hasJobDemand() ? "+demand" : "") : envelope.hasResponses() ? (envelope.getResponses().getResponsesCount() > 0 ? "resp" : "noresp") : envelope.getBodyCase().name(), envelope.getSerializedSize());
     if (nodeId == localNodeId) {
       loop.execute(() -> deliverEnvelope(nodeId, envelope));
     } else if (envelope.getSerializedSize() > Limits.MAX_ENVELOPE_BYTES) {

@@ -167,7 +167,7 @@ public final class CommitPipeline {
       proposeWithoutDelay();
     } else if (holdTimer == null && hasPendingBatch()) {
       EventLoop loop = environment.context.loop();
-      long delayNanos = lastProposalNanos + io.tierflow.runtime.Tune.hold * 1000L - loop.getMonotonicNanos();
+      long delayNanos = lastProposalNanos + MAX_HOLD_NANOS - loop.getMonotonicNanos();
       holdTimer = loop.schedule(Math.max(0, delayNanos), this::proposeWithoutDelay);
     }
   }
