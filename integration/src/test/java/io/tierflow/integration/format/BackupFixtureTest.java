@@ -1,5 +1,7 @@
 package io.tierflow.integration.format;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -14,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Restores the backup and the log archive that each release wrote of the {@link ElementFixtures},
- * and finishes them.
+ * Restores the backup and the log archive that each release wrote of the {@link ElementFixtures}
+ * and the {@link FeatureFixtures}, and finishes them. The backup also has records of release 0.3.0.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("process")
@@ -24,15 +26,16 @@ class BackupFixtureTest {
 
   @TempDir Path directory;
 
-  /** {@code fixture.backup} is the name of this build's release. */
   @Test
   @Order(1)
-  @EnabledIfSystemProperty(named = "fixture.backup", matches = ".+")
-  void writesTheArchive() throws Exception {
+  @EnabledIfSystemProperty(named = "fixture.release", matches = ".+")
+  void writesTheArchiveWithTheRelease() throws Exception {
     Path dataDirectory = directory.resolve("data");
     new FixtureArchive("elements-0.3.0.zip").extractArchive(dataDirectory);
-    try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME)) {
+    try (FixtureNode node = FixtureNode.startRelease(dataDirectory, WRITE_TIME)) {
       node.waitUntilServing();
+      node.runCommand("history", "set", "--level=variables");
+      Fixture.writeAll(node, "backup", FeatureFixtures.ALL);
       node.runCommand(
           "backup",
           "schedule",
@@ -41,13 +44,12 @@ class BackupFixtureTest {
           "--archive",
           "--archive-interval=5s",
           "--wait");
-      for (ElementFixtures fixture : ElementFixtures.values()) {
-        fixture.writeState(ElementFixtureTest.createCase(node, "archive", fixture));
-      }
+      Fixture.writeAll(node, "archive", ElementFixtures.ALL);
+      Fixture.writeAll(node, "archive", FeatureFixtures.ALL);
       // The retirement waits until the archive has all that precedes it.
       node.runCommand("resize", "--partitions=1", "--wait");
     }
-    getArchive(System.getProperty("fixture.backup")).writeArchive(directory);
+    getArchive(System.getProperty("fixture.version")).writeArchive(directory);
   }
 
   @ParameterizedTest
@@ -62,10 +64,12 @@ class BackupFixtureTest {
       node.runCommand("restore", "--from=" + directory.resolve("backups"), "--wait");
       node.runCommand("restore", "finish");
       for (String location : List.of("tables", "log", "archive")) {
-        for (ElementFixtures fixture : ElementFixtures.values()) {
-          fixture.finishInstances(ElementFixtureTest.createCase(node, location, fixture));
-        }
+        Fixture.finishAll(node, location, ElementFixtures.ALL);
       }
+      for (String location : List.of("backup", "archive")) {
+        Fixture.finishAll(node, location, FeatureFixtures.ALL);
+      }
+      assertThat(node.runCommand("history", "status")).contains("variables");
     }
   }
 

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.IntStream;
@@ -34,7 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("process")
 class BusyKeyFixtureTest {
   private static final Instant WRITE_TIME = Instant.parse("2025-01-01T00:00:00Z");
-  private static final List<String> LOCATIONS = List.of("tables", "log");
   private static final int MESSAGE_COUNT = 600;
 
   @TempDir Path directory;
@@ -46,15 +44,7 @@ class BusyKeyFixtureTest {
   @EnabledIfSystemProperty(named = "fixture.release", matches = ".+")
   void writesTheArchiveWithTheRelease() throws Exception {
     Path dataDirectory = directory.resolve("data");
-    String classPath = FixtureNode.getReleaseClassPath();
-    try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME, classPath)) {
-      writeState(node, "tables");
-      node.stopGracefully();
-    }
-    try (FixtureNode node =
-        new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300), classPath)) {
-      writeState(node, "log");
-    }
+    FixtureNode.writeTablesAndLog(dataDirectory, WRITE_TIME, this::writeState);
     String release = System.getProperty("fixture.version");
     try (Writer writer = Files.newBufferedWriter(getKeysFile(release))) {
       keys.store(writer, "The keys in " + getArchive(release).file().getFileName());
@@ -63,7 +53,7 @@ class BusyKeyFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
   @Order(2)
   void deliversEachArchivedMessageOnceAndEndsEachInstance(String release) throws Exception {
     try (Reader reader = Files.newBufferedReader(getKeysFile(release))) {
@@ -74,7 +64,7 @@ class BusyKeyFixtureTest {
 
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(600))) {
       node.waitUntilServing();
-      for (String location : LOCATIONS) {
+      for (String location : FixtureNode.LOCATIONS) {
         FixtureScenario scenario = new FixtureScenario(location, keys);
         scenario.checkState(node);
         scenario.completeWaits(node);
@@ -84,7 +74,7 @@ class BusyKeyFixtureTest {
     try (FixtureNode node =
         new FixtureNode(dataDirectory, WRITE_TIME.plus(FixtureScenario.EXPIRY_DELAY))) {
       node.waitUntilServing();
-      for (String location : LOCATIONS) {
+      for (String location : FixtureNode.LOCATIONS) {
         FixtureScenario scenario = new FixtureScenario(location, keys);
         if (!release.equals("0.2.0")) {
           scenario.endRemainingLease(node);
@@ -103,7 +93,6 @@ class BusyKeyFixtureTest {
   }
 
   private void writeState(FixtureNode node, String location) throws Exception {
-    node.waitUntilServing();
     FixtureCase test = new FixtureCase(node, location + "-busy");
     var model =
         test.createProcess()

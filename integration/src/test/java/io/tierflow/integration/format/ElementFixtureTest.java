@@ -6,8 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
-import java.util.Locale;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -32,20 +30,15 @@ class ElementFixtureTest {
   @EnabledIfSystemProperty(named = "fixture.release", matches = ".+")
   void writesTheArchiveWithTheRelease() throws Exception {
     Path dataDirectory = directory.resolve("data");
-    String classPath = FixtureNode.getReleaseClassPath();
-    try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME, classPath)) {
-      writeState(node, "tables");
-      node.stopGracefully();
-    }
-    try (FixtureNode node =
-        new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300), classPath)) {
-      writeState(node, "log");
-    }
+    FixtureNode.writeTablesAndLog(
+        dataDirectory,
+        WRITE_TIME,
+        (node, location) -> Fixture.writeAll(node, location, ElementFixtures.ALL));
     getArchive(System.getProperty("fixture.version")).writeArchive(dataDirectory);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 1", "0.2.0, 2", "0.3.0, 3"})
+  @CsvSource({"0.1.0, 1", "0.2.0, 2", "0.3.0, 3", "0.4.0, 4"})
   @Order(2)
   void endsEachArchivedInstanceWithItsVariables(String release, int formatVersion)
       throws Exception {
@@ -55,10 +48,8 @@ class ElementFixtureTest {
 
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(1_200))) {
       node.waitUntilServing();
-      for (String location : List.of("tables", "log")) {
-        for (ElementFixtures fixture : ElementFixtures.values()) {
-          fixture.finishInstances(createCase(node, location, fixture));
-        }
+      for (String location : FixtureNode.LOCATIONS) {
+        Fixture.finishAll(node, location, ElementFixtures.ALL);
       }
     }
     assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(4);
@@ -66,17 +57,6 @@ class ElementFixtureTest {
 
   private static FixtureArchive getArchive(String release) {
     return new FixtureArchive("elements-" + release + ".zip");
-  }
-
-  private static void writeState(FixtureNode node, String location) throws Exception {
-    node.waitUntilServing();
-    for (ElementFixtures fixture : ElementFixtures.values()) {
-      fixture.writeState(createCase(node, location, fixture));
-    }
-  }
-
-  static FixtureCase createCase(FixtureNode node, String location, ElementFixtures fixture) {
-    return new FixtureCase(node, location + "-" + fixture.name().toLowerCase(Locale.ROOT));
   }
 
   private static int readDirectoryVersion(Path dataDirectory) throws Exception {

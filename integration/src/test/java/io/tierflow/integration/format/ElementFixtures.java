@@ -10,10 +10,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Instances that wait in every element type. {@link #writeState} ran on the release that wrote the
- * archive, so it must not change. The keys "first" and "second" are in different slots.
+ * Instances that wait in every element type. The keys "first" and "second" are in different slots.
  */
-enum ElementFixtures {
+enum ElementFixtures implements Fixture {
   /** Has variables in each form: by index, by name, in the cold record and in their own record. */
   MAPPINGS {
     private static final String UNCHANGED =
@@ -21,7 +20,7 @@ enum ElementFixtures {
             .formatted("n".repeat(400), "s".repeat(2_000));
 
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var model =
           test.createProcess()
               .startEvent()
@@ -37,7 +36,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       assertJson(
           test.completeJob("price", "{'price':2.5}").getVariables(),
           "{%s,'order':{'id':7},'invoice':{'number':'I1'},'request':{'order':{'id':7},'amount':3}}"
@@ -52,7 +51,7 @@ enum ElementFixtures {
   /** Its elements, input and output exceed what the instance's own record holds. */
   PARALLEL_LOOP {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var model =
           test.createProcess()
               .startEvent()
@@ -68,7 +67,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       doubleItems(test, 40);
       test.finishInstances(
           "{'items':%s,'results':%s}".formatted(createMultiples(1), createMultiples(2)));
@@ -81,7 +80,7 @@ enum ElementFixtures {
 
   SEQUENTIAL_LOOP {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var model =
           test.createProcess()
               .startEvent()
@@ -104,7 +103,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       doubleItems(test, 1);
       doubleItems(test, 1);
       test.finishInstances("{'items':[1,2,3,4],'results':[2,4,6,null]}");
@@ -114,7 +113,7 @@ enum ElementFixtures {
   /** One instance is before its compensation, and one waits for the handler. */
   COMPENSATION {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var model =
           test.createProcess()
               .startEvent()
@@ -138,7 +137,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       assertJson(test.completeJob("undo", "{}").getVariables(), "{'booking':1}");
       test.completeJob("decide", "{}");
       assertJson(test.completeJob("undo", "{}").getVariables(), "{'booking':2}");
@@ -149,7 +148,7 @@ enum ElementFixtures {
   /** The called process has other variable indexes than its caller, and a newer version. */
   CALL_ACTIVITY {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       String childId = test.qualifyName("child");
       test.deployModel(
           Bpmn.createExecutableProcess(childId)
@@ -179,7 +178,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       test.publishMessage("release", "second", "{'fee':10}");
       test.completeJob("escalated", "{}");
       test.finishInstances("{'remoteKey':'second','parcel':{'weight':4},'total':14}");
@@ -189,7 +188,7 @@ enum ElementFixtures {
   /** The waits of one key exceed a channel's inline subscribers, and are in another slot. */
   EVENT_GATEWAY {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var model =
           test.createProcess()
               .startEvent()
@@ -212,7 +211,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       test.publishMessage("local", "first", "{'by':'local'}");
       test.finishInstances("{%s,'by':'local'}".formatted(KEYS));
       for (int count = 0; count < 5; count++) {
@@ -227,7 +226,7 @@ enum ElementFixtures {
   /** Its ten messages exceed an instance's inline subscriptions and a mailbox's inline channels. */
   BOUNDARY_EVENTS {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var task = test.createProcess().startEvent().serviceTask("work", test.setJobType("work"));
       for (int index = 0; index < 10; index++) {
         task.boundaryEvent()
@@ -248,7 +247,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       test.completeJob("remind", "{}");
       for (int index = 0; index < 10; index++) {
         test.publishMessage(
@@ -265,7 +264,7 @@ enum ElementFixtures {
   /** A non-interrupting handler is active, and an interrupting one starts after the upgrade. */
   EVENT_SUB_PROCESSES {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var process = test.createProcess();
       process
           .eventSubProcess("onUpdate")
@@ -291,7 +290,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       test.completeJob("handle", "{}");
       test.publishMessage("update", "second", "{'step':10}");
       test.completeJob("handle", "{}");
@@ -303,7 +302,7 @@ enum ElementFixtures {
   /** Every type of job waits, and so do tokens at both types of join. */
   TASKS_AND_JOINS {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       String type = test.qualifyName("job");
       var process = test.createProcess();
       var fork = process.startEvent().parallelGateway("fork");
@@ -348,7 +347,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       for (ActivatedJob job : test.activateJobs("job", 6)) {
         test.completeJob(job, "{'%s':true}".formatted(job.getElementId()));
       }
@@ -366,7 +365,7 @@ enum ElementFixtures {
   /** An instance holds its key's start lock, behind which a second start message waits. */
   START_EVENTS {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var process = test.createProcess();
       test.addResultJob(process.startEvent().message(test.qualifyName("start")));
       process.startEvent().signal(test.qualifyName("start")).connectTo("result");
@@ -376,7 +375,7 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       test.finishInstances("{'number':1}", "{}");
       test.finishInstances("{'number':2}");
       test.broadcastSignal("start", "{'number':3}");
@@ -387,7 +386,7 @@ enum ElementFixtures {
   /** The buffered messages fill several pages, and must be consumed in their order. */
   MESSAGE_PAGES {
     @Override
-    void writeState(FixtureCase test) {
+    public void writeState(FixtureCase test) {
       var model =
           test.createProcess()
               .startEvent()
@@ -406,19 +405,16 @@ enum ElementFixtures {
     }
 
     @Override
-    void finishInstances(FixtureCase test) throws Exception {
+    public void finishInstances(FixtureCase test) throws Exception {
       test.completeJob("gate", "{}");
       test.finishInstances(
           "{'localKey':'first','numbers':%s}".formatted(IntStream.range(0, 20).boxed().toList()));
     }
   };
 
+  static final List<Fixture> ALL = List.of(values());
+
   private static final String KEYS = "'localKey':'first','remoteKey':'second'";
-
-  abstract void writeState(FixtureCase test);
-
-  /** Requires a clock at which the timers of 8 minutes are due. */
-  abstract void finishInstances(FixtureCase test) throws Exception;
 
   private static void doubleItems(FixtureCase test, int count) {
     for (ActivatedJob job : test.activateJobs("double", count)) {

@@ -11,24 +11,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A committed copy of a sub-directory that an earlier build wrote. */
-public record FixtureArchive(Path file, String directoryName) {
+/** A committed copy of sub-directories that an earlier build wrote. */
+public record FixtureArchive(Path file, List<String> directoryNames) {
   private static final long MAX_ARCHIVE_BYTES = 600_000;
 
   public FixtureArchive(String name) {
     this(name, "disk");
   }
 
-  FixtureArchive(String name, String directoryName) {
+  FixtureArchive(String name, String... directoryNames) {
     this(
         Path.of(System.getProperty("tierflow.home"), "integration/src/test/fixtures", name),
-        directoryName);
+        List.of(directoryNames));
   }
 
   void writeArchive(Path dataDirectory) throws IOException {
     Files.deleteIfExists(file);
     try (FileSystem archive = FileSystems.newFileSystem(file, Map.of("create", true))) {
-      copyFiles(dataDirectory.resolve(directoryName), archive.getPath("/", directoryName));
+      for (String name : directoryNames) {
+        copyFiles(dataDirectory.resolve(name), archive.getPath("/", name));
+      }
     }
     assertThat(Files.size(file)).isLessThan(MAX_ARCHIVE_BYTES);
   }
@@ -36,7 +38,9 @@ public record FixtureArchive(Path file, String directoryName) {
   public void extractArchive(Path dataDirectory) throws IOException {
     assertThat(file).exists();
     try (FileSystem archive = FileSystems.newFileSystem(file)) {
-      copyFiles(archive.getPath("/", directoryName), dataDirectory.resolve(directoryName));
+      for (String name : directoryNames) {
+        copyFiles(archive.getPath("/", name), dataDirectory.resolve(name));
+      }
     }
   }
 

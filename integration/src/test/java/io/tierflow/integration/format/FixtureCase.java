@@ -13,6 +13,7 @@ import io.camunda.zeebe.model.bpmn.builder.ServiceTaskBuilder;
 import io.camunda.zeebe.model.bpmn.builder.zeebe.MessageBuilder;
 import io.tierflow.cli.ClientOptions;
 import io.tierflow.integration.support.TestCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,13 +53,30 @@ record FixtureCase(FixtureNode node, String processId) {
     getClient().newDeployResourceCommand().addProcessModel(model, processId + ".bpmn").execute();
   }
 
-  void createInstance(String variables) {
-    getClient()
+  void deployFile(String name, String content) {
+    getClient().newDeployResourceCommand().addResourceStringUtf8(content, name).execute();
+  }
+
+  /** Returns the key of the instance. */
+  long createInstance(String variables) {
+    return getClient()
         .newCreateInstanceCommand()
         .bpmnProcessId(processId)
         .latestVersion()
         .variables(toJson(variables))
-        .execute();
+        .execute()
+        .getProcessInstanceKey();
+  }
+
+  /** Keeps {@code key} in a buffered message, so that it is part of the archive. */
+  void storeKey(String name, long key) {
+    publishMessage(name, qualifyName(name), "{'key':'%d'}".formatted(key));
+  }
+
+  long loadKey(String name) throws IOException {
+    String messages =
+        node.runCommand("message", "list", "--correlation-key=" + qualifyName(name), "--json");
+    return Long.parseLong(ClientOptions.parseJson(messages).at("/items/0/variables/key").asText());
   }
 
   void publishMessage(String name, String correlationKey, String variables) {

@@ -23,6 +23,14 @@ import java.util.stream.Stream;
 
 /** A single node process whose wall clock starts at a given time. Closing kills it. */
 public final class FixtureNode implements AutoCloseable {
+  /** The parts of a data directory that {@link #writeTablesAndLog} fills. */
+  static final List<String> LOCATIONS = List.of("tables", "log");
+
+  /** Makes the calls whose state an archive will hold in {@code location}. */
+  interface StateWriter {
+    void writeState(FixtureNode node, String location) throws Exception;
+  }
+
   public final CamundaClient client;
 
   private final HttpClient http =
@@ -36,7 +44,7 @@ public final class FixtureNode implements AutoCloseable {
     this(dataDirectory, startTime, System.getProperty("java.class.path"));
   }
 
-  FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
+  private FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
     int grpcPort = TestCluster.findFreeBasePort();
     addressOption = "--address=127.0.0.1:" + grpcPort;
     restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
@@ -77,11 +85,30 @@ public final class FixtureNode implements AutoCloseable {
             .build();
   }
 
-  /** The property {@code fixture.release} is the directory of an unpacked release. */
-  static String getReleaseClassPath() {
-    return Path.of(System.getProperty("fixture.release"), "lib", "*")
-        + File.pathSeparator
-        + Path.of(System.getProperty("tierflow.home"), "integration/target/test-classes");
+  /** Starts the release that is unpacked in the directory {@code fixture.release}, a property. */
+  static FixtureNode startRelease(Path dataDirectory, Instant startTime) throws IOException {
+    return new FixtureNode(
+        dataDirectory,
+        startTime,
+        Path.of(System.getProperty("fixture.release"), "lib", "*")
+            + File.pathSeparator
+            + Path.of(System.getProperty("tierflow.home"), "integration/target/test-classes"));
+  }
+
+  /**
+   * Runs the release twice, 5 minutes apart. The first run ends with a flush, the second without.
+   */
+  static void writeTablesAndLog(Path dataDirectory, Instant startTime, StateWriter writer)
+      throws Exception {
+    try (FixtureNode node = startRelease(dataDirectory, startTime)) {
+      node.waitUntilServing();
+      writer.writeState(node, LOCATIONS.getFirst());
+      node.stopGracefully();
+    }
+    try (FixtureNode node = startRelease(dataDirectory, startTime.plusSeconds(300))) {
+      node.waitUntilServing();
+      writer.writeState(node, LOCATIONS.getLast());
+    }
   }
 
   /** Fails if the node exits or quarantines its disk. */
@@ -104,12 +131,13 @@ public final class FixtureNode implements AutoCloseable {
         });
   }
 
-  /** Requires that the command succeeds. */
-  void runCommand(String... arguments) {
+  /** Requires that the command succeeds, and returns its standard output. */
+  String runCommand(String... arguments) {
     TestCluster.CommandResult result =
         TestCluster.runCommand(
             Stream.concat(Stream.of(arguments), Stream.of(addressOption)).toArray(String[]::new));
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return result.output();
   }
 
   /** Returns the key of the instance. */

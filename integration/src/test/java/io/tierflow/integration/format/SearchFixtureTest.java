@@ -32,8 +32,7 @@ class SearchFixtureTest {
   @EnabledIfSystemProperty(named = "fixture.release", matches = ".+")
   void writesTheArchiveWithTheRelease() throws Exception {
     Path dataDirectory = directory.resolve("data");
-    try (FixtureNode node =
-        new FixtureNode(dataDirectory, WRITE_TIME, FixtureNode.getReleaseClassPath())) {
+    try (FixtureNode node = FixtureNode.startRelease(dataDirectory, WRITE_TIME)) {
       node.waitUntilServing();
       deployCaller(new FixtureCase(node, "child"), "missing");
       deployCaller(new FixtureCase(node, "parent"), "child");
