@@ -31,6 +31,8 @@ def main() -> None:
     parser.add_argument("scenario", choices=SCENARIOS, help="\n".join(f"{name}: {check.__doc__}" for name, check in SCENARIOS.items()))
     parser.add_argument("--log-directory", type=Path, help="receives the logs of the servers and containers")
     options = parser.parse_args()
+    if options.scenario != "manifests" and not shutil.which("bwrap"):
+        parser.error(f"the scenario {options.scenario} needs bwrap on the PATH, from the package bubblewrap")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     # The containers' user must be able to read the image.
     os.umask(0o022)
