@@ -105,4 +105,4 @@ In a model of 32 clients that each wait for their answer, at 45 answers a second
 | Each window of new demand must have more arrivals than answers | 38 |
 | **New demand must itself have added 0.2 s of work, after its first window** | 0 |
 
-`OverloadDetectorTest` has that model. The process test's failure was not traced, so this is its likely cause.
+`OverloadDetectorTest` has that model. The process test's failure [was not reproduced](bugs/backup-test-meets-a-refusal.md), so this is only its likely cause.
