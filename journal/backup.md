@@ -114,4 +114,10 @@ That needs a new kind of log entry, and was not built. The only change here move
 It also wrote and synced its objects on the disk of all three logs, which a real location does not share. The windows with the archive (170 ms) and the standby (498 ms) followed bursts of writes to that disk:
 a backup at 200 MiB/s per node, and the standby's load. I suspect the disk in all three, and have not shown it. The next measurement needs a location on another device.
 
+**With the location in memory, on a quiet machine, the backup no longer shows in the p99:** 44 ms after a window of 57, and 31 after one of 36. The backup's code was the same. The falling series is probably the cluster
+settling after its population, so the fair comparison is each backup with the mean of its neighbours: 44 against 47. The second has no later neighbour. It cost 55 µs per message, or 0.8 cores in all.
+The machine, the build and the device changed together, so the disk is still only the likely cause of the first result. Each window was the first 30 s of a backup, and so has the snapshots but not the cut.
+
+The run had 13 minutes, of which the population took 4. It ended after the standby had loaded, so the standby's lag, the promotion and the idle restore were not measured again.
+
 **Without an archive,** `LeaderBenchmark 150 15` allocated 23,605 to 24,026 bytes per message before the archive's commit, and 23,743 to 24,091 after it, in three pairs. Its times, 37 to 55 and 45 to 72 µs, were noise on shared cores.

@@ -65,4 +65,14 @@ A first version had twelve starts. Its check of the refusal used this build's `t
 On three processes, 1,964 live shipments of release 0.3.0 continued after a full stop, and `bench` verified all their messages. That release refused a converted directory
 without changing it, and both sides closed their connections with the two ranges in a warning.
 
-Stalls during a roll were not measured.
+`bin/rehearse-upgrade` then ran the documented steps from the builds of formats 1, 2 and 3, on three processes each. The earlier release's own `bench` verified about 3,000 shipments and 10,000 to 11,000 messages after the upgrade,
+and again after the way back to the copies, without a violation. Each release refused the converted directory and left it unchanged.
+
+## Stalls
+
+One roll each way at 5 million instances and scale 0.5, on a quiet machine, had no failed call and stalls of [469 and 337 ms](../docs/upgrade.md#measured). The target is 500 ms, and the aim 250.
+The longest waits of each second were 40 to 110 ms, except about every 27 s, which is one node's turn: 215, 469 and 442 ms forward, and 233, 337 and 313 ms back.
+The first node's turn was the shortest both times. The later ones stop just after their predecessor has ended its warm-up, and give it half of their partitions, so its code is the likely cause. That was not traced.
+
+I had sized the window at 70 s from a restart of 17 s, and each took 27 s. The last node's return is therefore outside it, and the script's default is now 100 s.
+The measured build differs from this one only in its version and its levels. `NextLevelBuild` would behave the same before the finalization, which was not part of the window.
