@@ -196,7 +196,44 @@ It was moved twice, to keep its disk from filling. `ad280cd2` keeps the walks pa
 
 The loops cost the same, so a cheaper message does not help where batches are empty. A quarter of the partitions saved a third of the loops' CPU. At 300,000 messages/s, the new build took 250 µs per message.
 
-## What stands in the way
+## Three nodes
+
+CPU and allocation by stage, from one profile of three whole nodes at `4d02be98`, with the JIT compilers left out. They shared two busy cores at 10,000 messages/s with 60,000 live, where the pacer makes batches about as large as at scale 1.
+So these are shares and not times, and periodic work has three times its share at scale 1. The nodes allocated 39 KB per message.
+
+| Stage | CPU, % | Of it in the kernel | Allocation, % | What it consists of |
+| --- | --- | --- | --- | --- |
+| Engine | 30 | 0 | 44 | 1.5 transactions. Steps 6, encoding 3, decoding 3, bookkeeping after a transaction 4, jobs 2 |
+| gRPC | 11 | 2.6 | 11 | Netty's HTTP/2 decoder, and one write per connection and iteration |
+| Loops, socket reads, sleeps | 8 | 2.5 | 0 | |
+| Ticks, heartbeats, metrics | 7 | 0.4 | 3 | |
+| Envelopes between nodes | 6 | 1.0 | 13 | Protobuf, and each follower's copy of an entry |
+| State writer | 6 | 0.3 | 7 | 8.7 mutations |
+| Routing and intake | 6 | 0 | 4 | |
+| Entries, compression, Raft | 5 | 0.2 | 6 | |
+| Index | 5 | 1.0 | 3 | SQLite |
+| Log writer | 4 | 2.4 | 0 | |
+| Job credit and leases | 4 | 0 | 2 | |
+| Flush and compaction | 4 | 1.1 | 3 | |
+| Store reads | 3 | 0.7 | 4 | |
+| Collector | 2 | 0.1 | | |
+
+**No item is large.** The largest leaf is the JVM's stub for interface calls with 3.6%, spread over hundreds of callers, and the largest method of Tierflow has 0.9%. A second profile with a period of 0.3 ms had the same order, with twice the share for the log writer.
+One change came of it: envelopes are encoded into an array, because protobuf's encoder for direct buffers took 2% of a node. Its own gain is at most that, and was not timed.
+
+I expected the job demands to be frequent. At scale 1 a node sends 7,000 request batches a second, of 1.7 requests each, 2,500 batches of slot commands, 2,000 of responses and 1,300 appends, but only 60 demands.
+
+| Target at scale 1 | What stands in the way | Measurement |
+| --- | --- | --- |
+| 150 us together with a p99 of 25 ms | Both follow the size of the batches, in opposite directions | [Twenty variants](loop-period.md) lie on one curve, from 158 us at 18 / 76 ms to 250 us at 5 / 28 ms |
+| A p99 of 25 ms | A tenth of the messages needs three commits in series, and young collections take 9 ms in the median | 28 and 34 ms without any pacing |
+| 112 us | Removing the whole engine would just reach it | The table above |
+| 20 KB | The engine allocates 17 KB at hundreds of sites, and copies of the mailbox and the entry outside it take 6 KB. It would need records that are edited in place, and entries outside the heap | [A third less allocation](leader-cost.md#roofline) gained 4 to 10% of the leader's time |
+| A median of 2 ms at 5,000/s | Six hops, an fsync that often waits for the previous one, and the generator's tick | 2.2 to 2.7 ms in [all variants](loop-period.md#higher-and-lower-loads) |
+
+The JIT's trap limits still cost [5 to 8%](jit-and-failover.md#getting-the-cost-of-the-limits-back). They are the price of the short stall.
+
+## What stands in the way on 48 machines
 
 | Obstacle | Measurement | What would remove it |
 | --- | --- | --- |
