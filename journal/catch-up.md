@@ -113,25 +113,22 @@ replace, and under load compactions never pause. It now waits only for other sna
 
 ## Commits during a snapshot
 
-A group of three that [loses a voter while another receives a snapshot](bugs/commits-wait-for-a-snapshot.md) could not commit until that had arrived.
+A group of three that [loses a voter while another receives a snapshot](bugs/commits-wait-for-a-snapshot.md) cannot commit until that has arrived. It is still so.
 
 | Option | Stall with 6 GB | Verdict |
 | --- | --- | --- |
 | Keep the received tables under a new leader | The rest of the transfer: up to 55 s | Not built. Replicas have different tables, so it needs a transfer by key range |
-| Exempt the awaited snapshot from all limits | About 40 s at the 150 MB/s of these VMs | Not built |
-| Every receiver starts a new log at once | None | It would fill its log for nothing in the usual case, and always give up its store |
-| Close the replica, reset its log and open it again | About 1 s | Unsafe: it would forget the answers of its admission, which bound its votes |
-| **The receiver skips to the leader's commit index, only while commits wait for it** | About 1 s | Chosen |
+| Exempt the awaited snapshot from all limits | An estimated 40 s | Not built |
+| The receiver closes, resets its log and opens again | About 1 s | Unsafe: it would forget the answers of its admission, which bound its votes |
+| The receiver skips to the leader's commit index while commits wait for it | About 1 s | Built as `5b4e718f1`, and **reverted, because it can lose data** |
 
-No new state was needed. A store below the log's base is what a restart finds after lost writes, and such a replica already votes, acknowledges entries up to `log-retention`, and hands any leadership to an intact one.
-The running transfer continues as its repair. Release 0.3.0 ignores the new field and knows all resulting states, so there is no gate.
+The skip turned the receiver into a replica with a damaged store, which acknowledges entries during its repair. On three processes, the next engine started 1.3 s after the leader was paused; without it, none did in 22 s.
+It passed all existing tests, and about 800 skips in 2,500 seeds of `RandomizedFaultTest` with slow snapshots.
 
-It is safe because the receiver lacks the entry to which it skips. A quorum without it has therefore committed that entry, and holds all before it. Its own log keeps every later entry until the repair.
-If the leader fails too and the third voter returns, the receiver wins the election, sends those entries and hands over.
+My argument was that a quorum without the receiver has committed the entry to which it skips, and so holds all earlier ones. That is false if the quorum has a member that has itself skipped. I had seen that case for a damaged store, counted it as a third fault, and missed that the skip produces it without any damage.
+Two transient absences then leave the only store on the leader, and the loss of that one machine loses the partition. `RandomizedFaultTest` could not show it, since it repairs every node after each round. The [seed campaign](seed-campaign.md) did within 20 minutes, and found four groups that stopped for good.
 
-The price: if both other disks are then destroyed, `--accept-data-loss` has no outdated state to continue from, and the partition needs a backup. A snapshot that does not fit beside the outdated store has the same price.
-
-With snapshot rates of 30 to 100 KB/s, 2,500 seeds of `RandomizedFaultTest` skipped about 800 times without a lost or conflicting write. At those rates, a fifth of them exceeded the test's timeouts while a transfer was running, as they do without the change.
+A commit that counts a replica without a store does not put the state on a majority. A sound design must keep the outdated store and its log usable until the snapshot is installed, and so needs a log with a gap.
 
 ## Suspicions
 

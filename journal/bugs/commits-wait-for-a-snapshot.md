@@ -1,13 +1,13 @@
-# A partition stopped until a snapshot had arrived
+# A partition stops until a snapshot has arrived (open)
 
 **Found by** the first run of [peak season](../where-the-time-goes.md#peak-season) on six machines.
 
-**Symptom.** A zone failed while a survivor was still receiving a snapshot of 6 GB. That partition stopped for 103 s, until the zone returned.
+**Symptom.** A zone failed while a survivor was still receiving a snapshot of 6 GB. That partition stopped for 103 s, until the zone returned. No answer was wrong.
 
-**Cause.** The receiver was a voter, but its log ended before the leader's began, so it could acknowledge nothing. Commits waited for the whole snapshot.
-The new leader had started that again, at an eighth of the rate. I first took the new start for the cause, but the rest of the old transfer would have stopped the partition too.
+**Cause.** The receiver is a voter, but its log ends before the leader's begins, so it can acknowledge nothing. Commits wait for the whole snapshot.
+The new leader had started that again, but the rest of the old transfer would have stopped the partition too.
 
-**Fix.** Once commits have waited for such a voter for an election timeout, it gives up its outdated store and continues its log at the leader's commit index.
-It is then a replica with a damaged store, which acknowledges entries while its snapshot arrives. [Catching up](../catch-up.md#commits-during-a-snapshot) has the options.
+**A fix that lost data.** `5b4e718f1` let the receiver give up its store and log new entries at once. In seed 34 of `RepairSimulationTest` with `RESIZE,HANDOFF_FAILURE`, both followers did so in turn, and the leader's machine was then lost with the only store.
+Seeds 2666, 2702 and 5412 stopped for good. It was reverted before any release. [Catching up](../catch-up.md#commits-during-a-snapshot) has the options and the flaw in the argument.
 
-**Test.** `CatchUpTest.groupCommitsDuringASnapshotAfterItLosesAnotherVoter`, and the two tests that follow it.
+**Test.** `CatchUpTest.groupCommitsDuringASnapshotAfterItLosesAnotherVoter` is expected to fail.

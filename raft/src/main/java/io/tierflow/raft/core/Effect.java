@@ -1,6 +1,5 @@
 package io.tierflow.raft.core;
 
-import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
 
@@ -23,12 +22,6 @@ public sealed interface Effect {
 
   /** The peer has installed the snapshot, or no longer needs it. */
   record CancelSnapshot(long transferId) implements Effect {}
-
-  /**
-   * Abandons the store, unless the log contains the committed position {@code target}. The result
-   * is {@link RaftCore#onEntriesSkipped}.
-   */
-  record SkipEntries(RaftAppliedState target) implements Effect {}
 
   /** Occurs once per term, when the replica learns who leads it. */
   record ReportLeader(long term, int nodeId) implements Effect {}

@@ -39,7 +39,7 @@ final class LogReceiver {
     round = Math.max(round, append.getRound());
     long previousIndex = append.getPreviousIndex();
     boolean hasGap = previousIndex > log.getLastIndex();
-    if (hasGap || !log.containsEntry(previousIndex, append.getPreviousTerm())) {
+    if (hasGap || !containsEntry(previousIndex, append.getPreviousTerm())) {
       // The uncommitted suffix is short, so resending it costs less than searching it.
       sendStatus(
           leader,
@@ -50,7 +50,7 @@ final class LogReceiver {
     }
     boolean appended = false;
     for (LogEntry entry : append.getEntriesList()) {
-      if (!log.containsEntry(entry.getIndex(), entry.getTerm())) {
+      if (!containsEntry(entry.getIndex(), entry.getTerm())) {
         log.appendEntry(entry);
         appended = true;
         if (entry.hasConfiguration()) {
@@ -67,13 +67,16 @@ final class LogReceiver {
     }
   }
 
+  /** Committed entries match those of every current leader, also where they are compacted. */
+  private boolean containsEntry(long index, long term) {
+    return index <= log.getCommitIndex()
+        || (index <= log.getLastIndex() && log.getTerm(index) == term);
+  }
+
   void onHeartbeat(ReplicaId leader, Heartbeat heartbeat) {
     round = Math.max(round, heartbeat.getRound());
     replica.retainedIndex = heartbeat.getRetainedIndex();
     updateCommitIndex(heartbeat.getCommitIndex());
-    if (heartbeat.hasSkipTarget()) {
-      replica.output.addEffect(new Effect.SkipEntries(heartbeat.getSkipTarget()));
-    }
     if (heartbeat.getPeriodic()) {
       replica.output.addEffect(
           new Effect.QueueHeartbeat(

@@ -2,7 +2,6 @@ package io.tierflow.raft.core;
 
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.Append;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
@@ -50,12 +49,6 @@ final class PeerReplicator {
   private @Nullable Repair repair;
 
   private boolean isRequiredForCommits;
-
-  /** For how long all commits have waited for snapshots, this peer's among them. */
-  private long blockingSnapshotTicks;
-
-  /** The first position to which the peer was asked to skip during this snapshot, if any. */
-  private long minSkipIndex = Long.MAX_VALUE;
 
   private Effect.@Nullable ReadEntries pendingRead;
   private long pendingReadTicks;
@@ -115,17 +108,6 @@ final class PeerReplicator {
 
   void setRequiredForCommits(boolean isRequired) {
     isRequiredForCommits = isRequired;
-  }
-
-  /** Whether the peer can acknowledge new entries without first installing a snapshot. */
-  boolean hasReachableLog() {
-    return admitted && isPresent() && !sendingSnapshot;
-  }
-
-  /** Call before each {@link #onTick}. {@code isBlocking} if no quorum has reachable logs. */
-  void recordSnapshotBlocking(boolean isBlocking) {
-    boolean isAwaited = isBlocking && sendingSnapshot && admitted;
-    blockingSnapshotTicks = isAwaited ? blockingSnapshotTicks + 1 : 0;
   }
 
   boolean isAdmitted() {
@@ -197,25 +179,7 @@ final class PeerReplicator {
     if (!health.isResponsive() && isConfigurationSettled) {
       heartbeat.setSettled(replica.getConfiguration());
     }
-    if (isSkipRequired()) {
-      minSkipIndex = Math.min(minSkipIndex, log.getCommitIndex());
-      heartbeat.setSkipTarget(
-          RaftAppliedState.newBuilder()
-              .setIndex(log.getCommitIndex())
-              .setTerm(log.getCommitTerm())
-              .setConfiguration(log.getCommittedConfiguration()));
-    }
     return replica.createMessage(id).setHeartbeat(heartbeat);
-  }
-
-  /**
-   * A snapshot can take minutes, and a commit needs only the peer's log. The peer gives up its
-   * outdated store for that, so the leader's must be intact. See journal/catch-up.md.
-   */
-  private boolean isSkipRequired() {
-    return blockingSnapshotTicks > replica.settings.getElectionTicks()
-        && replica.storeHealth == StoreHealth.INTACT
-        && Configurations.isVoter(replica.getConfiguration(), id);
   }
 
   private void sendEntries() {
@@ -326,7 +290,6 @@ final class PeerReplicator {
     // The transfer needs no entry before its end, and then retains those itself.
     retainedIndex = -1;
     sendingSnapshot = true;
-    minSkipIndex = Long.MAX_VALUE;
     replica.output.addEffect(new Effect.SendSnapshot(id, attempt));
   }
 
@@ -335,14 +298,6 @@ final class PeerReplicator {
       sendingSnapshot = false;
       replica.output.addEffect(new Effect.CancelSnapshot(attempt));
     }
-  }
-
-  /** The peer has skipped to {@code peerAppliedIndex}, and the running transfer ends above it. */
-  private void continueSnapshotAsRepair(long peerAppliedIndex) {
-    repair = new Repair(attempt, peerAppliedIndex);
-    sendingSnapshot = false;
-    retainedIndex = matchIndex;
-    startProbing(matchIndex);
   }
 
   private void ensureRepair(long peerAppliedIndex) {
@@ -403,9 +358,7 @@ final class PeerReplicator {
     recordProgress(status);
     boolean needsRepair = status.getNeedsSnapshot() && canReplaceStore(status.getAppliedIndex());
     if (sendingSnapshot && needsRepair) {
-      if (status.getAppliedIndex() >= minSkipIndex) {
-        continueSnapshotAsRepair(status.getAppliedIndex());
-      } else if (nextIndex - 1 < status.getAppliedIndex()) {
+      if (nextIndex - 1 < status.getAppliedIndex()) {
         startSnapshot();
       }
     } else if (sendingSnapshot) {

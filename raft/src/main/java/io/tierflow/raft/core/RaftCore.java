@@ -353,19 +353,6 @@ public final class RaftCore {
   public void onSnapshotInstalled(RaftAppliedState state) {
     replica.storeHealth = StoreHealth.INTACT;
     replica.acceptsRepairBacklog = false;
-    continueLogAt(state);
-  }
-
-  /**
-   * The store is unreadable and idle, and the log lacks the committed position {@code target}. A
-   * restart finds the store below the log's base, and so knows that it needs a snapshot.
-   */
-  public void onEntriesSkipped(RaftAppliedState target) {
-    replica.acceptsRepairBacklog = true;
-    continueLogAt(target);
-  }
-
-  private void continueLogAt(RaftAppliedState state) {
     log.alignWithStore(state);
     log.saveCommitIndex();
     advanceRecovery(() -> recovery.admitIfPromoted(state.getConfiguration()));

@@ -180,11 +180,6 @@ public final class ReplicaLog {
     return log.getTerm(index);
   }
 
-  /** Committed entries match those of every current leader, also where they are compacted. */
-  public boolean containsEntry(long index, long term) {
-    return index <= commitIndex || (index <= log.getLastIndex() && log.getTerm(index) == term);
-  }
-
   public long getCommitIndex() {
     return commitIndex;
   }

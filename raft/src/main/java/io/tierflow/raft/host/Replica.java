@@ -215,7 +215,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       }
       case Effect.CancelSnapshot(long transferId) ->
           requireNonNull(snapshotSendersByTransferId.remove(transferId)).close();
-      case Effect.SkipEntries(RaftAppliedState target) -> skipEntries(target);
       case Effect.ReportLeader(long term, int nodeId) ->
           host.observer.onLeaderLearned(
               LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
@@ -233,25 +232,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
         endedSession.endSession(reason);
       }
     }
-  }
-
-  private void skipEntries(RaftAppliedState target) {
-    if (!canSkipTo(target)) {
-      return;
-    }
-    abandonStore("commits need this replica before its snapshot has arrived");
-    host.applyBatcher.runAfterCurrentBatch(() -> {
-      if (canSkipTo(target) && core.getStoreHealth() == StoreHealth.UNREADABLE) {
-        applier.replaceStore(applier.getStore(), target);
-        deliverInput(_ -> core.onEntriesSkipped(target));
-      }
-    });
-  }
-
-  private boolean canSkipTo(RaftAppliedState target) {
-    return !core.isClosed()
-        && !snapshotReceiver.isInstalling()
-        && !log.containsEntry(target.getIndex(), target.getTerm());
   }
 
   private void executeSignal(Effect.Signal signal) {

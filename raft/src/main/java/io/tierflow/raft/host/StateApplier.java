@@ -170,9 +170,7 @@ final class StateApplier implements ApplyBatcher.Participant {
     requestApply();
   }
 
-  /**
-   * Requires that no write can run. {@code newStore} is durable at {@code state}, or unreadable.
-   */
+  /** Requires suspended writes. {@code newStore} is durable at {@code state}. */
   void replaceStore(KeyValueStore newStore, RaftAppliedState state) {
     store = newStore;
     applied = state;
