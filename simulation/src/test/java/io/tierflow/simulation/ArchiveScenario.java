@@ -130,13 +130,15 @@ final class ArchiveScenario {
     return backups.getCluster().getNewestMetadata().getRestore();
   }
 
+  /** A later backup replaces the records before its first one. */
   void waitForStandby(ArchiveRecord record) {
     backups
         .getCluster()
         .waitUntil(
             "the standby",
             () ->
-                getRestore().getLastSequence() >= record.getSequence()
+                Math.max(getRestore().getLastSequence(), getRestore().getFirstSequence() - 1)
+                        >= record.getSequence()
                     && getRestore().getStandby().getLoadedMillis()
                         >= record.getCut().getCutMillis(),
             TIMEOUT);

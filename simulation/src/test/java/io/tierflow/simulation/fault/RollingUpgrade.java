@@ -35,9 +35,10 @@ public final class RollingUpgrade {
     }
   }
 
-  /** A new member must support the cluster's level. */
+  /** A new member must support the cluster's level, which a restore may have brought. */
   void installBuild(Machine addedMachine) {
-    if (isFinalizing) {
+    if (isFinalizing
+        || injector.cluster.getNewestMetadata().getFeatureLevel() == NEXT_LEVELS.getMax()) {
       addedMachine.setFeatureLevels(NEXT_LEVELS);
     }
   }
