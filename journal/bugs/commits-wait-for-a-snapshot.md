@@ -10,4 +10,4 @@ The new leader had started that again, but the rest of the old transfer would ha
 **A fix that lost data.** `5b4e718f1` let the receiver give up its store and log new entries at once. In seed 34 of `RepairSimulationTest` with `RESIZE,HANDOFF_FAILURE`, both followers did so in turn, and the leader's machine was then lost with the only store.
 Seeds 2666, 2702 and 5412 stopped for good. It was reverted before any release. [Catching up](../catch-up.md#commits-during-a-snapshot) has the options and the flaw in the argument.
 
-**Test.** `CatchUpTest.groupCommitsDuringASnapshotAfterItLosesAnotherVoter` is expected to fail.
+**Test.** `CatchUpTest.groupCommitsDuringASnapshotAfterItLosesAnotherVoter` is expected to fail. `followersThatFallBehindInTurnSurviveTheLossOfTheLeader` shows the loss with the reverted fix.

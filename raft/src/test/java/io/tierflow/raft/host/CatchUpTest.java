@@ -150,6 +150,28 @@ class CatchUpTest {
   }
 
   @Test
+  void followersThatFallBehindInTurnSurviveTheLossOfTheLeader() {
+    stopNodeWithState(1, 1, 10, 250_000);
+    cluster.keepsTokens = true;
+    node.start();
+    cluster.runForMillis(1_000);
+    assertThat(getCatchUp().snapshot()).isNotNull();
+    cluster.dropMessages(
+        message -> message.hasSnapshotChunk() && message.getSender().getNodeId() == 0);
+    for (int isolatedNodeId : List.of(1, 2)) {
+      cluster.network.isolateNodes(List.of(isolatedNodeId));
+      cluster.runForMillis(5_000);
+      cluster.network.healLinks();
+    }
+
+    cluster.getNode(0).killProcess();
+
+    cluster.waitForWrites();
+    cluster.getNode(0).start();
+    cluster.verifyStores();
+  }
+
+  @Test
   void pauseBetweenRecordsThatExceedsTheTimeoutsStartsNoSecondTransfer() {
     stopNodeWithState(1, 1, 3, 4_000);
     cluster.requestInterval = Latency.ofMillis(4_000, 5_000);
