@@ -227,7 +227,7 @@ I expected the job demands to be frequent. At scale 1 a node sends 7,000 request
 | --- | --- | --- |
 | 150 us together with a p99 of 25 ms | Both follow the size of the batches, in opposite directions | [Twenty variants](loop-period.md) lie on one curve, from 158 us at 18 / 76 ms to 250 us at 5 / 28 ms |
 | A p99 of 25 ms | A tenth of the messages needs three commits in series, and young collections take 9 ms in the median | 28 and 34 ms without any pacing |
-| 112 us | Removing the whole engine would just reach it | The table above |
+| 112 us | The rest of a node would cost more than that even without an engine | 171 us, less the 30% above |
 | 20 KB | The engine allocates 17 KB at hundreds of sites, and copies of the mailbox and the entry outside it take 6 KB. It would need records that are edited in place, and entries outside the heap | [A third less allocation](leader-cost.md#roofline) gained 4 to 10% of the leader's time |
 | A median of 2 ms at 5,000/s | Six hops, an fsync that often waits for the previous one, and the generator's tick | 2.2 to 2.7 ms in [all variants](loop-period.md#higher-and-lower-loads) |
 

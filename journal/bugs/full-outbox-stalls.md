@@ -29,6 +29,6 @@ The held closes were blamed next, but the closes' position in the queue mattered
 **Cost.** With more than about 57,000 unanswered commands, each repeat needs a scan, and `engine_outbox_wait_seconds` keeps growing until all of them fit again.
 A full outbox raises its purge bound up to 32 ticks later.
 
-**A later profile** of 80,000 waits on one partition, which took 35 s on three busy cores, found no quadratic work and no timeouts. A sixth of the time parses and writes the instance's up to 64 held closes.
+**A later profile** of 80,000 waits on one partition, which took under 40 s on three busy cores, found no quadratic work and no timeouts. A sixth of the time parses and writes the instance's up to 64 held closes.
 
 **Test.** `ManyWaitsTest`. `tickVisitsFewEntriesOfAFullOutbox` counts 50,000 entries per tick without the fourth fix, and `SubscriberGroupTest` 744 allocated bytes per key without the fifth.
