@@ -72,7 +72,6 @@ public final class Subscriber {
     return waitStartMillis;
   }
 
-  /** A wait for a signal matches by position alone, so it starts after every expiry. */
   /** The start of a wait includes its open's transit, so keys order one instance's calls. */
   boolean waitsLongerThan(Subscriber other) {
     return getRootInstanceKey() == other.getRootInstanceKey()
@@ -81,6 +80,7 @@ public final class Subscriber {
         : waitStartMillis < other.waitStartMillis;
   }
 
+  /** A wait for a signal matches by position alone, so it starts after every expiry. */
   public boolean isForSignal() {
     return waitStartMillis == Long.MAX_VALUE;
   }
