@@ -20,6 +20,7 @@ import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,10 +31,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a synthetic load until the hot code is compiled. The node replicates and votes from the
- * start. It is not ready for at most {@code duration}, and cold for at most twice that, so clients
- * return before leaderships do. Once it leads a partition of a cluster with deployments, the real
- * load takes over: the node is ready at once, and cold for another {@code duration}. See
+ * Runs a synthetic load until the code is compiled. The node replicates and votes from the start.
+ * It is not ready for at most {@code duration}, and cold for at most twice that, so clients return
+ * before leaderships do. Once it leads a partition of a cluster with deployments, the real load
+ * takes over: the node is ready at once, and cold for another {@code duration}. See
  * journal/node-health.md.
  */
 public final class WarmUp {
@@ -44,11 +45,8 @@ public final class WarmUp {
   private static final long RESET_CALL_COUNT = 2_000;
   private static final long HANDOVER_CALL_COUNT = 12_000;
 
-  /**
-   * The clients wait for their answers, so a slow or busy machine takes longer for these. A call
-   * then costs at most about 1.5 times its final cost. See journal/early-return.md.
-   */
-  private static final long CALL_COUNT = 40_000;
+  /** Several times the 5,000 invocations at which the JVM selects a method for C2. */
+  private static final long MIN_CALL_COUNT = 40_000;
 
   private final EventLoop loop;
   private final NodeCore core;
@@ -170,7 +168,7 @@ public final class WarmUp {
   }
 
   /**
-   * Runs until the hot code is compiled, and returns the number of successful calls. A reset and a
+   * Runs until the code is compiled, and returns the number of successful calls. A reset and a
    * handover load the classes of a failover before C2 compiles their callers, which it would
    * otherwise discard at the first real one.
    */
@@ -186,7 +184,14 @@ public final class WarmUp {
         cluster.resetConnections();
         waitUntil(() -> load.getCallCount() >= HANDOVER_CALL_COUNT, endNanos, cancelled);
         cluster.transferLeaderships();
-        waitUntil(() -> load.getCallCount() >= CALL_COUNT, endNanos, cancelled);
+        CompilerActivity compilers =
+            new CompilerActivity(
+                ManagementFactory.getCompilationMXBean()::getTotalCompilationTime,
+                System.nanoTime());
+        waitUntil(
+            () -> compilers.isIdle(System.nanoTime()) && load.getCallCount() >= MIN_CALL_COUNT,
+            endNanos,
+            cancelled);
         return load.getCallCount();
       }
     }
