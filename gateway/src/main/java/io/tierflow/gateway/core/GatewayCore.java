@@ -357,6 +357,9 @@ public final class GatewayCore {
   }
 
   public void setWarmingUp(boolean warmingUp) {
+    if (isWarmingUp && !warmingUp) {
+      router.expectReturningClients();
+    }
     isWarmingUp = warmingUp;
   }
 

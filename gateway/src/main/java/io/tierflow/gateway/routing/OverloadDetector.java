@@ -75,6 +75,9 @@ final class OverloadDetector {
   /** Follows {@link #peakRate} downward at once, and upward with a delay. */
   private double establishedRate;
 
+  /** Until then, demand is that of clients which other gateways have served so far. */
+  private long clientReturnEndNanos = Long.MIN_VALUE;
+
   private long overloadEndNanos;
   private boolean beganWithLongBacklog;
 
@@ -82,6 +85,11 @@ final class OverloadDetector {
     maxSlowdownSeconds = (double) maxSlowdownMillis / 1_000;
     windowStartNanos = nowNanos;
     overloadEndNanos = nowNanos;
+  }
+
+  /** The gateway has become ready, and has no earlier rate with which to compare its demand. */
+  void expectReturningClients(long nowNanos) {
+    clientReturnEndNanos = nowNanos + (long) (maxSlowdownSeconds * NANOS_PER_SECOND);
   }
 
   /** Counts calls, whether they are accepted or not. */
@@ -136,7 +144,8 @@ final class OverloadDetector {
         peakRate
             - Math.max(0, peakRate - establishedRate) * Math.exp(-seconds / ESTABLISHMENT_SECONDS);
     double knownRate = (hasRecentFailover ? 2 : NEW_DEMAND_FACTOR) * establishedRate;
-    newDemandWindowCount = arrivalCount > knownRate * seconds ? newDemandWindowCount + 1 : 0;
+    boolean isNewDemand = nowNanos >= clientReturnEndNanos && arrivalCount > knownRate * seconds;
+    newDemandWindowCount = isNewDemand ? newDemandWindowCount + 1 : 0;
     newDemandExcessCount =
         newDemandWindowCount > 1 ? newDemandExcessCount + arrivalCount - answerCount : 0;
     recordBacklog(backlogCount, seconds, nowNanos);

@@ -115,6 +115,10 @@ public final class PartitionChannel {
     return false;
   }
 
+  void expectReturningClients() {
+    overload.expectReturningClients(context.getNanos());
+  }
+
   /** Call for each refusal, also before an overload has been detected. */
   void recordRefusal(Call call) {
     if (call.priority == Priority.NORMAL) {

@@ -260,6 +260,11 @@ public final class RequestRouter {
     }
   }
 
+  /** Call when the node becomes ready. Its clients' calls are no new demand for the partitions. */
+  public void expectReturningClients() {
+    channels.values().forEach(PartitionChannel::expectReturningClients);
+  }
+
   public void handleConnectionReset(int nodeId) {
     context.recordFailover();
     for (PartitionChannel channel : channels.values()) {

@@ -444,6 +444,20 @@ class OverloadTest extends OfferedLoadTestBase {
   }
 
   @Test
+  void theClientsOfAReturningNodeAreNotRefusedWhileTheLeaderIsBrieflySlow() {
+    fixture.serviceNanos = 1_000_000_000 / 8_000;
+    core.setWarmingUp(true);
+    fixture.runMillis(20_000);
+
+    core.setWarmingUp(false);
+    fixture.slowDown(1_500, 4);
+    offerLoad(4, 6_000);
+    fixture.runMillis(500);
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
   void clientsThatRetryAtOnceDoNotKeepASlowClientsKeyOut() {
     fixture.serviceNanos = 10_000_000;
     Set<Integer> waitingSlots = new TreeSet<>();
