@@ -404,6 +404,24 @@ class JobDispatchTest extends EngineFixture {
   }
 
   @Test
+  void onlyAGatewayThatMayHoldALeaseCausesAScanOfTheLeases() {
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    Lease lease = client.takePushedJobs().getFirst().getLease();
+    cluster.restartPartition(0);
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 0));
+    cluster.statistics.resetCounters();
+
+    client.sendDemand(new GatewayId(3, 303), 1, createSubscription(WORK, 0));
+    assertThat(cluster.statistics.scannedRangeCount).isZero();
+
+    client.sendDemand(OTHER, 2, createSubscription(WORK, 0));
+    assertThat(eventsByGateway.get(OTHER))
+        .flatMap(event -> event.getOffer().getLeasesList())
+        .containsExactly(lease);
+  }
+
+  @Test
   void switchKeepsTheLeaseOfAnIdleGatewayThatAnswersPings() {
     cluster.failedGatewayLeaseMillis = 2_000;
     cluster.restartPartition(0);

@@ -14,9 +14,11 @@ import io.tierflow.protocol.schema.SlotRange;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,12 @@ final class LeaseOffers {
    * The gateways that have yet to settle an offer, with the calendar time of their last deadline.
    */
   private final Map<GatewayId, Long> lastDeadlinesMillis = new LinkedHashMap<>();
+
+  /**
+   * The gateways that a pass has found or that have registered. While no pass is required, no other
+   * gateway has a lease here.
+   */
+  private final Set<GatewayId> possibleHolders = new HashSet<>();
 
   private long remindedMillis;
   private long acquiredMillis;
@@ -73,7 +81,11 @@ final class LeaseOffers {
             || (previous != null && previous.hasUnsettledLeases());
     // A node runs one gateway at a time.
     absentDeadlinesMillis.keySet().removeIf(each -> each.nodeId() == added.gateway.nodeId());
-    offerLeases(List.of(added), Slots.createRange(0, Slots.COUNT));
+    // A pass seeks in nearly every slot, and a returning node registers at all partitions at once.
+    boolean isFirstContact = possibleHolders.add(added.gateway);
+    if (!isFirstContact || isNextPassRequired || isRunningPassRequired) {
+      offerLeases(List.of(added), Slots.createRange(0, Slots.COUNT));
+    }
   }
 
   /**
@@ -160,6 +172,7 @@ final class LeaseOffers {
       Map<GatewayId, GatewayRegistration> recipients, List<GatewayLease> leases) {
     Map<GatewayId, LeaseOffer.Builder> offers = new LinkedHashMap<>();
     for (GatewayLease lease : leases) {
+      possibleHolders.add(lease.gateway());
       if (recipients.containsKey(lease.gateway())) {
         offers
             .computeIfAbsent(lease.gateway(), _ -> LeaseOffer.newBuilder())
