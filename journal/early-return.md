@@ -17,3 +17,5 @@ So the count alone ends the warm-up. The load is a closed loop, so a slower mach
 
 **What stands in the way of 10 s.** The JVM needs 5 s until the first synthetic call, and the compilers about 25 CPU-seconds for the hot code, beside a follower's real work.
 Half as many calls would end it 2 to 3 s sooner, at twice the final cost per call. Leaderships at scale 0.66 and two compiler threads would then need all four cores.
+
+This was [undone](node-return.md): it doubled the stall at the return.

@@ -106,3 +106,27 @@ In a model of 32 clients that each wait for their answer, at 45 answers a second
 | **New demand must itself have added 0.2 s of work, after its first window** | 0 |
 
 `OverloadDetectorTest` has that model. The process test's failure [was not reproduced](bugs/backup-test-meets-a-refusal.md), so this is only its likely cause.
+
+## Why half of the CPU is a quarter of some partitions' capacity
+
+`lose-cpu` at scale 1.3 with 4.9 million instances served 27,000 to 38,000 of 39,000 messages a second. Yet calls of the first four seconds waited for up to 4.8 s, and refusals had a p99 of 2.8 s.
+A trace on three nodes of 2 cores showed the partitions' medians two seconds after the loss: 3.5 to 4.8 s for five of them, and 0.5 to 2.2 s for the others. Nearly all of that was the wait for credit.
+A node cannot refuse its work as a follower or a gateway. So the leaders of the busiest node probably bear nearly the whole shortage, and their backlog of `max-slowdown` is too long to serve.
+
+| Option | Verdict |
+| --- | --- |
+| A default of 2 s | Fails `aTransientSlowdownRefusesNothing` at a factor of 50, with 5,904 refusals |
+| Never drop a backlog | Not built. All refusals would be on arrival, but calls would wait for their whole timeout, and no new call would be admitted meanwhile |
+| End the grace period once the backlog needs 5 s at the present rate | Not built. That test needs an exception for rates near 0, so it adds two thresholds. It would refuse a second at a tenth of the rate, which a failover can have |
+| No grace period for slowdowns, except after a failover | Not built. It would remove the established rate, the peak and the dropping. It breaks that test's promise, and `max-slowdown: 0s` already selects it |
+
+No rule can both queue the first 2 s of a slowdown and refuse the first 0.2 s of a lasting loss. The default stays.
+
+One node on 2 cores of a very busy machine, at scale 0.55, lost one core twice per run. It then served 7,000 to 15,000 of 16,500 messages a second.
+
+| `max-slowdown` | Refusals p50 / p99 / longest, ms | Longest wait, ms |
+| --- | --- | --- |
+| 3s | 6 / 171 / 314 | 4,493 |
+| 0s | 5 / 119 / 214 | 3,375 |
+
+I had expected waits under a second with 0s, but its first refusals also came only after 3 s. That was not traced. Calls that wait for another slot use no credit, so their queue is invisible to the detector; in the trace above they waited up to 1.4 s there.
