@@ -74,10 +74,10 @@ public final class Subscriber {
 
   /** The start of a wait includes its open's transit, so keys order one instance's calls. */
   boolean waitsLongerThan(Subscriber other) {
-    return getRootInstanceKey() == other.getRootInstanceKey()
-            && getProcessInstanceKey() != other.getProcessInstanceKey()
-        ? getKey() < other.getKey()
-        : waitStartMillis < other.waitStartMillis;
+    if (rootInstanceKey == other.rootInstanceKey && calledInstanceKey != other.calledInstanceKey) {
+      return getKey() < other.getKey();
+    }
+    return waitStartMillis < other.waitStartMillis;
   }
 
   /** A wait for a signal matches by position alone, so it starts after every expiry. */
