@@ -40,12 +40,12 @@ of 35 MB before it rewrites 500, which is 0.8 times the flushes. Waiting for 24 
 
 **The size of the state is not the cause.** Without the index's backlog, 5 million instances have the latency of 200,000, and the merges add 1 ms. Three things remain:
 
-1. **The disk throttles.** An fsync takes 0.4 ms, or about 100, and the slow ones hit all nodes at once. They came in every window with the index, and in three of ten without it, at 260 to 320 MB/s. One window of 409 MB/s had none, and neither deletions nor the length of a burst
+1. **The disk throttles.** An fsync takes 0.4 ms, or about 100, and the slow ones hit all nodes at once. They came in every window with the index, and in three of ten at scale 1 without it, at 260 to 320 MB/s. One window of 409 MB/s had none, and neither deletions nor the length of a burst
    predict them: 512 MB at 2 GB/s delayed a log by at most 14 ms. The likeliest cause is the host's limit on dirty pages, which the guest cannot see. The only remedy is to write less, and [the index now does](history-cost.md).
 2. **Thread hand-offs.** A commit takes 5.5 ms, of which the fsync is 0.5, and a message to another slot takes three commits. Its job takes two, and has a p99 that is 27% lower. That is the gain of [early answers](early-answers.md), which had not been measured.
 3. **From scale 1.5, one event loop.** Of two partition loops, one leads three groups. It is busy for 83% of the time at scale 1.5 and 88% at scale 2, as a mean over the nodes. At 1.5, with no slow fsync, 7% of the requests waited 86 ms in its queue.
 
-The [elections](bugs/busy-disk-moves-leaders.md) and the [full collections](collector.md#full-collections-after-a-burst) were consequences of the first.
+The [elections](bugs/busy-disk-moves-leaders.md) and the [full collections](collector.md#full-collections-after-a-burst) followed from the first, and from overload.
 
 ## Not adopted
 

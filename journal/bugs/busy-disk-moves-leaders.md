@@ -16,4 +16,6 @@ The log did not tell which of the two writers was late, so the first row may als
 **Fix.** A writer is stalled only if it makes no progress: no fsync, or no write and no part of a flush. The successor must not have refused the leadership within the last election timeout.
 A disk that stops is detected in the same tick as before. One that is only slower than those of the peers is left to [the health monitor](../node-health.md), which compares them.
 
+Three real nodes at scale 0.4 then ran with a preloaded library that delayed `fdatasync` on a common schedule: in each 12 s, to multiples of 200 ms for 2 s, and once by 600 ms. In 72 s, the old code had 30 elections and the new one none, with the same latencies (one run each).
+
 **Tests.** `ElectionTest.leaderWhoseLogHasAQueueKeepsItsRole` and `sharedStallThatEndsLastOnTheLeaderCausesNoElection`. `leaderWithStalledDiskHandsOver` has the same limit as before.
