@@ -54,7 +54,19 @@ Each row is one run of `bin/measure-batches`: about 1 million items, three nodes
 No run had a disk of its own. The first two ran side by side on one 32-core AMD EPYC. The third had 16 cores of a machine that was running test suites: a bare `fdatasync` beside it had a p99 of 62 ms and a maximum of 203 ms, and it saw two elections.
 The two runs with a report had no refusal, and no violation in 546,000 and 845,000 verified messages.
 
-**Open.** The present pacer cannot tell a slow disk from its own load, so the third row may understate it. The cause of the windows near 1 s is unknown. Repeat the run on an idle machine before changing a constant.
+After [the index's writes had fallen](history-store.md#catching-up), one run on an otherwise idle machine tried two thresholds, on 1 million of 5 million instances. A second cluster used the other 16 vCPUs, with its data in memory, and shared two with the generator.
+
+| Backs off at | Batch | Items/s | p99 of publications per window, ms | The index lagged by up to |
+| --- | --- | --- | --- | --- |
+| No batch | | | 53, 44, 60, 57, 39, 49 | |
+| **30 ms** | Migration | 12,100 | 107, 119, 136, 658, 111, 103, 115, 99, 86 | 22 s |
+| 50 ms | Migration | 25,300 | 262, 153, 129, 112 | 35 s |
+| 50 ms | Modification | 19,900 | 157, 274, 134, 216, 97 | 66 s |
+
+I had expected 50 ms to fit a p99 of 100. It doubles the rate, but p99 is about three times the threshold, because the pacer lets 5% of the ticks be late and a request also waits in its gateway. So 30 ms stays.
+
+**Open.** A threshold of about 25 ms might meet both halves of the target, with little to spare; it was not tried. Nothing separates the index's share of that p99 from the batch's: its thread took 0.9 cores.
+The window of 658 ms is unexplained. Windows of 465 to 681 ms also occurred without a batch, and with the history off.
 
 ## Check on real processes
 

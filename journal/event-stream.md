@@ -53,3 +53,6 @@ The stream has no slot ranges yet, so one process reads everything.
 
 On one core (`SinkBenchmark`, three warm runs): JSON Lines 276,000 to 305,000 events/s; Kafka 75,000 to 95,000 with the broker on the same core.
 The full load at `elements` is at least 127,000 events/s. At 5,300 events/s, p99 from the transaction to a consumer of Kafka was 230 ms, of which the reader's interval is 200.
+
+At scale 1 the export did not keep up, although it encodes on all cores and flushes once per 20 ms. It wrote 128,000 to 149,000 events a second of about 177,000, on 6 vCPUs that it shared with the generator, the broker and the consumer.
+The node's thread for the stream used only 0.1 cores.

@@ -91,3 +91,10 @@ One run each of the old and the new settings gave 6.3 and 7.7 us for that thread
 Creating and ending an instance dirties about 14 pages, which is most of what remains, and the reason for 23 KB of writes per instance in an initial load. A key has its slot in the high bits, so each table and index has 16,384 insertion points.
 Ordering the rows by the key's counter would turn creations into appends, but every search that sorts or pages by key would need an index of its own.
 At `elements`, each row also enters an index by its own key, at a random position. Nothing here changed that level's cost of over 100 us.
+
+## With shared sets of tokens
+
+[Those](history-store.md#catching-up) cut the index from 8 to 5 us per message. At `elements` they gain nothing: 58 and 65 us against 62, with 100,000 instances. That profile is flat: 31% insertions, 21% commits and checkpoints, 19% reads.
+
+Two clusters with 5 million instances ran side by side at scale 0.5. With the history off, 7 windows took 214 to 233 us per message. With it, the index was current and no batch ran in only two windows: 242 us with search probes, and 256.
+**That is +8% and +14% on the median, and does not show the target of 10%.** The run should have waited for the index before its windows.

@@ -92,6 +92,11 @@ Two thirds of the remaining time are SQLite's six insertions per instance.
 I had expected the searches to work unchanged on a view that joins the sets. SQLite's did, but PostgreSQL assumed sets of equal size, and took 1.2 to 6 s for an element with 104 of 1 million instances.
 A search therefore first lists the sets of its element.
 
+On three real nodes, the index applied **14,500 instances a second** while 5 million were created at 21,000, and was current 115 s after the last. That is half of the benchmark's rate, probably because
+its backlog reached 1.5 million and because each real shipment also moves through two jobs. Windows of checkpoints would be the next step. The load of a new index was not timed on a cluster.
+
+The first rule for staging waited a whole linger for each further batch, so any load above one batch per linger would have committed only every 4 s. Now it waits a tenth once the linger has passed.
+
 A large transaction would make the checkpoint's fsync stall the Raft log, so the writer first syncs SQLite's log in ranges of 4 MiB ([measured](history-cost.md#checkpoints-stalled-the-raft-log) as "ten parts").
 The main file is still synced at once. Pacing that needs a checkpoint without a sync, after which an interrupted writer could delete the log of pages that are not on disk.
 
