@@ -7,4 +7,4 @@ Each way to refuse a small call for an overload needs such a backlog: new demand
 
 Which of them it was stays unknown. With the detector of that time, 25 runs of 16 publishers on a cold node, at 19 to 175 answers a second and with one or two partitions, had no refusal.
 
-**Fix.** The verification keeps at most 8 calls in flight, on any machine. It sends the same messages, repeats none, and has the same assertions. `StandbyCommandsTest` shares it.
+**Not fixed beyond that detector's correction.** A verification with at most 8 calls in flight (aef0c955) cannot be refused, but no longer shows that a cold restored cluster serves more clients. It was reverted, because a failure is no reason to lighten a test's workload.

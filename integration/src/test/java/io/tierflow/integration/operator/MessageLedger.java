@@ -10,7 +10,6 @@ import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
 import io.grpc.Status;
 import io.tierflow.integration.support.ClusterTest;
-import io.tierflow.protocol.CreditGrants;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -22,8 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -71,18 +68,24 @@ final class MessageLedger implements AutoCloseable {
    * @param requiredCounts the messages that the restored cluster must know already
    */
   void finishAndVerify(CamundaClient client, List<Integer> requiredCounts) {
-    // A gateway finds no overload, and so refuses no call, while all calls are within its credit.
-    Map<Long, List<Integer>> expectedByKey =
-        IntStream.range(0, INSTANCE_COUNT)
-            .boxed()
-            .gather(
-                Gatherers.mapConcurrent(
-                    CreditGrants.MIN_CREDIT,
-                    index ->
-                        Map.entry(
-                            instanceKeys.get(index),
-                            publishAllValues(client, index, requiredCounts.get(index)))))
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    Map<Long, Object> expectedByKey = new HashMap<>();
+    IntStream.range(0, INSTANCE_COUNT)
+        .parallel()
+        .forEach(index -> {
+          int count = acknowledgedCounts.get(index) + 1;
+          for (int value = 0; value < count; value++) {
+            boolean isNew = publishValue(client, index, value);
+            assertThat(isNew && value < requiredCounts.get(index))
+                .as("message %d of instance %d is lost", value, index)
+                .isFalse();
+          }
+          publishValue(client, index, -1);
+        });
+    for (int index = 0; index < INSTANCE_COUNT; index++) {
+      IntStream values = IntStream.rangeClosed(0, acknowledgedCounts.get(index));
+      expectedByKey.put(
+          instanceKeys.get(index), IntStream.concat(values, IntStream.of(-1)).boxed().toList());
+    }
     Map<Long, Object> receivedByKey = new HashMap<>();
     while (receivedByKey.size() < INSTANCE_COUNT) {
       List<ActivatedJob> jobs =
@@ -117,19 +120,6 @@ final class MessageLedger implements AutoCloseable {
   public void close() {
     isStopped = true;
     publishers.close();
-  }
-
-  /** Returns the values that instance {@code index} must end with. The last one ends its loop. */
-  private List<Integer> publishAllValues(CamundaClient client, int index, int requiredCount) {
-    IntStream numbers = IntStream.rangeClosed(0, acknowledgedCounts.get(index));
-    List<Integer> values = IntStream.concat(numbers, IntStream.of(-1)).boxed().toList();
-    for (int value : values) {
-      boolean isNew = publishValue(client, index, value);
-      assertThat(isNew && value >= 0 && value < requiredCount)
-          .as("message %d of instance %d is lost", value, index)
-          .isFalse();
-    }
-    return values;
   }
 
   private void runPublisher(List<CamundaClient> clients, int firstIndex) {
