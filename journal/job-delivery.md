@@ -120,7 +120,7 @@ that were in flight when the poll found no backlog, and starts again if one of t
 
 ## Results of 20 faults each
 
-The figures are in [docs/performance.md](../docs/performance.md#workers). What they do not show:
+The figures are in [docs/performance.md](past-runs.md#workers). What they do not show:
 
 - The first run of 20 SIGTERMs on this design stranded no job and repeated none, but one node [crashed by itself](killed-gateway-sockets.md#the-sentinels-crashed-nodes)
   before the next stop. Two nodes were then down, and 13 completions timed out. The table has the second run.

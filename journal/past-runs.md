@@ -1,6 +1,6 @@
 # Measurements up to release 0.3.0
 
-The manual keeps only the newest figure of each measure. This is its whole page as of release 0.3.0.
+The manual keeps only the newest figure of each measure. This is its whole page as of release 0.3.0. [Later runs](past-runs-0.4.md) have their own file.
 
 On 48 nodes with 200 million live instances at 30,000 messages/s (scale 1), a leader's death stalled requests for 395 ms in the median and 14,750 ms at worst
 in 20 kills. [Without the three that cost a partition its majority, and the three after those](#failover), it was 357 and 567 ms.

@@ -9,3 +9,57 @@ The same machines show whether the default `move-rate` moves a source's share of
 
 The smallest cluster that answers it has six nodes: two per zone, so that a zone survives the restart. It has the target's ratios on an eighth of the nodes.
 [The first run](where-the-time-goes.md) has already shown what depends on the count of 48, so those are not borrowed again.
+
+## Setup
+
+Six VMs of 4 vCPUs, 16 GiB and 24 GB of disk, and a generator of 8 vCPUs, for 77 minutes. The round trip was 2.0 ms (p99 10 ms), the shortest available. An fsync took 0.4 ms (p99 4 ms), and one connection carried 130 to 190 MB/s.
+The hosts withheld 0.1 to 1.0 vCPUs per node, and the network tunnel took 0.8. Settings are the defaults, with the AOT cache and `--index-max-bytes 0`. Every figure is from one run, and no run had a violation.
+
+```sh
+bench() { bin/tierflow bench --address "$GATEWAYS" --state /dev/shm/state --threads 5 --timeline --json "$@"; }
+bench --population 32000000 --scale 0.001 --warm-up 0 --duration 1s --creation-window 4096
+bench --population 31000000 --scale 0.41667 --workers 750 --warm-up 60s --duration 330s --verify-sample 3000
+```
+
+## The zone's loss
+
+2103a8251 with 32 million instances, at 12,500 messages/s. The first run had 47.8 million, with a part of its tables on a second volume, and busier hosts.
+
+| | Target | First run | This run |
+| --- | --- | --- | --- |
+| Instances per node, millions | 25 | 23.9 | 16 |
+| Stall at the loss; the lost gateways' clients, ms | 2,000 | 696; 1,546 | 817; 1,479 |
+| p99 at the gateways before, and 30 to 55 s after, ms | 100 | 190 to 330; 450 to 890 | 87; 90 |
+| The restarted node listens after, s | | 5.7 | 2.5 |
+| Its partitions serve after that, s | 2 | 1.8 | 0.7 |
+| Stall at the restart, ms | | 11,216 | 3,988 |
+| Refused | | 9% | 1 of 4.1 million |
+
+The percentiles are interpolated in the bucket from 50 to 100 ms; 99.9% were under about 110 ms. Over the whole run, faults and catch-up included, clients saw 27 ms in the median and 137 ms at p99.
+The slowest 1% spent half of their time held for another slot. With two voters, the median commit rose from 4.3 to 5.6 ms.
+
+- **The restart's stall is the JVM's start**, which has no target; the target after it was already met. The gains cannot be separated: the AOT cache saves about 0.7 s, building only the `node` command 0.65 CPU seconds (1.3 against 0.65 for `node start --help`, three runs each), and the hosts were quieter.
+  Of the remaining 2.5 s, 1.3 s open the data directory. Starting Raft before the client servers would save 0.2 s, and was not built.
+- **The first run's refusals were its disks.** They were 97% full before the zone returned. I changed nothing for that.
+- **The zone returned by snapshots** after two minutes, since half of 3 GB of spare space does not hold that much log. Both nodes deleted all their stores to make room, and had caught up after 137 and 180 s.
+- Two of the three leaderships that returned to them stalled calls for 1.8 and 1.7 s. The engine ran within 30 ms each time. The cause is not known; both partitions had just been installed on a node that was still receiving others.
+
+## Twenty kills on full disks
+
+I had estimated that 16 million per node would fit, from the state after the population: 4.8 GB were free. Under load the free space fell by 0.2 GB a minute, while the log shrank from 1.1 GB to 0.1. Messages within their TTL explain 1.3 GB of that;
+the rest is presumably overwritten and expired records, which compactions by key range did not reclaim as fast. The sizing rule asks for 34 GB.
+
+One kill every 36 s, each with a start after 3 s. From the third kill on, the log did not always cover that absence. Three replicas deleted their stores, and then waited for room for a snapshot of 5.5 GB until the run ended.
+Each kill of one of their partners was then [a loss of the majority](bugs/commits-wait-for-a-snapshot.md).
+
+| | Kills | Stall, ms | Record and engines match, s |
+| --- | --- | --- | --- |
+| With a majority | 10 | 129 to 547, median 220 | 1.0 to 1.6 |
+| Without one | 10 | 6,359 to 7,844 | Up to 7.1, which is within 1 s of the election |
+
+889,000 messages were refused, nearly all in the last three minutes, when the disks were below `min-free-disk`.
+**A log that yields all its space to garbage turns a restart of 6 s into a snapshot.** A floor of some seconds of log would have cost 0.1 GB. That was not built.
+
+## Leaderships by load
+
+Not built. A leadership already has four reasons to move, and the first run saw some move there and back within 6 s. Here the busiest survivor led three of eight partitions with 1.5 vCPUs idle, so balancing would have changed nothing at this load.
