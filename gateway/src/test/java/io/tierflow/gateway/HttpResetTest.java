@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -26,20 +22,9 @@ class HttpResetTest {
 
   @Test
   void servesThePipelinedRequestsThatAreUnreadWhenAWriteFails() throws Exception {
-    ClientServerSettings settings =
-        new ClientServerSettings(
-            "127.0.0.1",
-            0,
-            0,
-            new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
-            null,
-            null,
-            List.of(),
-            GrpcAuthorizer.ALLOW_ALL,
-            List.of(new HttpRoute("POST", "/reset", this::resetClientAndRespond)),
-            _ -> null);
+    HttpRoute route = new HttpRoute("POST", "/reset", this::resetClientAndRespond);
     String request = "POST /reset HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
-    try (ServerFixture fixture = new ServerFixture(settings);
+    try (ServerFixture fixture = new ServerFixture(route);
         Socket socket = new Socket("127.0.0.1", fixture.server.getHttpPort())) {
       socket.setSoLinger(true, 0);
       socket.getOutputStream().write(request.repeat(REQUEST_COUNT).getBytes(US_ASCII));

@@ -18,7 +18,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
@@ -73,6 +75,21 @@ final class ServerFixture
 
   ServerFixture() throws Exception {
     this(ClientServerSettings.createPlaintext("127.0.0.1", 0, 0));
+  }
+
+  ServerFixture(HttpRoute extraRoute) throws Exception {
+    this(
+        new ClientServerSettings(
+            "127.0.0.1",
+            0,
+            0,
+            new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
+            null,
+            null,
+            List.of(),
+            GrpcAuthorizer.ALLOW_ALL,
+            List.of(extraRoute),
+            _ -> null));
   }
 
   ServerFixture(ClientServerSettings settings) throws Exception {

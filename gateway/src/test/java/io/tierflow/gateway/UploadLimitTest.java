@@ -11,10 +11,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Status;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.BufferBudget;
-import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
@@ -105,18 +102,6 @@ class UploadLimitTest {
   @Test
   void stopsReadingPipelinedHttpBodiesBehindAnUnansweredCall() throws Exception {
     HttpRoute silentRoute = new HttpRoute("POST", "/silent", _ -> {});
-    ClientServerSettings settings =
-        new ClientServerSettings(
-            "127.0.0.1",
-            0,
-            0,
-            new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
-            null,
-            null,
-            List.of(),
-            GrpcAuthorizer.ALLOW_ALL,
-            List.of(silentRoute),
-            _ -> null);
     // One array, so that no read ends exactly between two requests.
     int bodyBytes = 2 << 20;
     byte[] requests =
@@ -126,7 +111,7 @@ class UploadLimitTest {
                 + "x".repeat(bodyBytes))
             .repeat(24)
             .getBytes(US_ASCII);
-    try (ServerFixture fixture = new ServerFixture(settings);
+    try (ServerFixture fixture = new ServerFixture(silentRoute);
         Socket socket = new Socket("127.0.0.1", fixture.server.getHttpPort())) {
       OutputStream output = socket.getOutputStream();
       FutureTask<Void> upload =
