@@ -30,6 +30,7 @@ record NodeSample(
     Map<Integer, Double> recordLagSeconds,
     GatewayStats gateway,
     Set<Integer> reachableNodeIds,
+    Set<Integer> nearlyFullNodeIds,
     boolean reachesEngine,
     boolean isRecordedMember,
     boolean warmingUp,
@@ -63,6 +64,10 @@ record NodeSample(
         core.getMetadata().getMembersList().stream()
             .map(Member::getNodeId)
             .filter(core.getClusterHealth()::isNodeReachable)
+            .collect(Collectors.toUnmodifiableSet()),
+        core.getMetadata().getMembersList().stream()
+            .filter(core.getClusterHealth()::reportsNearlyFullDisk)
+            .map(Member::getNodeId)
             .collect(Collectors.toUnmodifiableSet()),
         core.getClusterHealth().hasRunningEngine(),
         core.isRecordedMember(),

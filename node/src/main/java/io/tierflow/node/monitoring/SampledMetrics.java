@@ -88,7 +88,9 @@ final class SampledMetrics {
                     || !sample.reachableNodeIds().contains(member.getNodeId())
                 ? 0
                 : 1);
-    addMemberGauge("member.disk.nearly.full", member -> member.getDiskNearlyFull() ? 1 : 0);
+    addMemberGauge(
+        "member.disk.nearly.full",
+        member -> sample.nearlyFullNodeIds().contains(member.getNodeId()) ? 1 : 0);
   }
 
   private void addHistoryAndJobTypeMeters() {

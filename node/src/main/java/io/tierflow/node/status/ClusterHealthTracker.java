@@ -112,7 +112,12 @@ public final class ClusterHealthTracker implements ClusterHealth {
     isDiskNearlyFull = isNearlyFull;
   }
 
-  /** Returns the running nodes with a nearly full disk. The record serves until an announcement. */
+  /** Returns what {@code member} has last announced or, until then, its record. */
+  public boolean reportsNearlyFullDisk(Member member) {
+    return isDiskNearlyFullByNode.getOrDefault(member.getNodeId(), member.getDiskNearlyFull());
+  }
+
+  /** Returns the running nodes with a nearly full disk. */
   public Set<Integer> findNearlyFullNodeIds(Metadata metadata) {
     return metadata.getMembersList().stream()
         .filter(member -> member.getState() != Member.State.DOWN && hasNearlyFullDisk(member))
@@ -122,7 +127,7 @@ public final class ClusterHealthTracker implements ClusterHealth {
 
   /** A member's silence counts only once announcements arrive, if only this node's own. */
   private boolean hasNearlyFullDisk(Member member) {
-    return isDiskNearlyFullByNode.getOrDefault(member.getNodeId(), member.getDiskNearlyFull())
+    return reportsNearlyFullDisk(member)
         && (announcedNanosByNode.isEmpty() || isNodeReachable(member.getNodeId()));
   }
 

@@ -100,6 +100,7 @@ class HealthTest {
         Map.of(),
         new GatewayStats(0, 0, 0, 0, 0, 0, 0, 0, 0),
         Set.of(),
+        Set.of(),
         true,
         true,
         false,
