@@ -54,6 +54,7 @@ Three clusters of three nodes ran at once on 12 busy cores, each with one caller
 | --- | --- | --- |
 | 5.8, 6.0, 6.8 | 6.3, 9.3, 7.8 | 10.0, 12.3, 12.5 |
 
+On a quieter machine, a new cluster took 1,280 such messages in 24 s, including its start.
 A gateway still has one such call in flight, so that it cannot delay the small ones for long. Zstandard is now the largest part of its CPU time, and runs on the leader's loop.
 
 ## Queries from the command line

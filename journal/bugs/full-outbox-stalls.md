@@ -30,5 +30,6 @@ The held closes were blamed next, but the closes' position in the queue mattered
 A full outbox raises its purge bound up to 32 ticks later.
 
 **A later profile** of 80,000 waits on one partition, which took under 40 s on three busy cores, found no quadratic work and no timeouts. A sixth of the time parses and writes the instance's up to 64 held closes.
+On the same cores, all 200,000 took 61 s with their creations and timers, and none of 128 publications for other keys failed.
 
 **Test.** `ManyWaitsTest`. `tickVisitsFewEntriesOfAFullOutbox` counts 50,000 entries per tick without the fourth fix, and `SubscriberGroupTest` 744 allocated bytes per key without the fifth.
