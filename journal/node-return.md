@@ -47,6 +47,17 @@ An election during a storm of retries would also have opened the gates for 3 s. 
 
 That agrees with the earlier figures, and with the 75 ms that the shorter warm-up had cost when it was introduced. It gives up readiness within 20 s, which 5 million instances had missed anyway.
 
+## Result
+
+Five million instances at scale 0.66, without the patch, on a quiet host. [Performance](../docs/performance.md#a-leaders-kill) has the commands. The old code was not measured on that host, so the gain of the three changes in the stall is not shown.
+
+| ms, in order | Stall at the kill | At the return |
+| --- | --- | --- |
+| First run, before any message expired | 330, 202, 535, 175, 227, 110, 188, 112, 150, 122, 147, 222, 298, 132 | 272, 231, 352, 319, 190, 222, 324, 492, 188, 346, 365, 366, 312, 195 |
+| Second run, with expiry and 2 s of downtime instead of 1 | 362, 483, 392, 768, 204, 823 | 658, 424, 743, 323, 386, 891 |
+
+No call was refused in these 20 kills. **The second run misses both targets, and was not traced.** Expiry is its main difference, and adds to the work of two survivors and of a new leader's scans. The next timeline should start there.
+
 ## Wrong guesses
 
 - **That the background threads were compaction, and then that they served the index's catch-up.** Compaction has threads of its own, and the index had restarted 20 s earlier. Only the time of the peak pointed at the registration.

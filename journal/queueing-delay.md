@@ -122,11 +122,9 @@ A node cannot refuse its work as a follower or a gateway. So the leaders of the 
 
 No rule can both queue the first 2 s of a slowdown and refuse the first 0.2 s of a lasting loss. The default stays.
 
-One node on 2 cores of a very busy machine, at scale 0.55, lost one core twice per run. It then served 7,000 to 15,000 of 16,500 messages a second.
+One node on 2 cores of a very busy machine, at scale 0.55, lost one core twice in each of two runs. It then served 5,000 to 16,000 of 16,500 messages a second.
+Refusals had a p99 of 171 and 119 ms, and the longest waits were 4.5 and 3.4 s. With one node, no partition bears the others' shortage, and no backlog was dropped.
+The second run was meant to have `max-slowdown: 0s`. I had set `TIERFLOW_MAX_SLOWDOWN`, which a node ignores, instead of `TIERFLOW_NODE_MAX_SLOWDOWN`.
 
-| `max-slowdown` | Refusals p50 / p99 / longest, ms | Longest wait, ms |
-| --- | --- | --- |
-| 3s | 6 / 171 / 314 | 4,493 |
-| 0s | 5 / 119 / 214 | 3,375 |
-
-I had expected waits under a second with 0s, but its first refusals also came only after 3 s. That was not traced. Calls that wait for another slot use no credit, so their queue is invisible to the detector; in the trace above they waited up to 1.4 s there.
+At scale 1, that node was overloaded even on both cores, and served about 21,000 messages a second, and about 11,000 on one. With `--retry-interval 2s` it served about 21,000 and 7,000.
+The retries were then up to 12 times the capacity, so that run does not show the goodput at twice the capacity.
