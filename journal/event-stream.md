@@ -55,4 +55,5 @@ On one core (`SinkBenchmark`, three warm runs): JSON Lines 276,000 to 305,000 ev
 The full load at `elements` is at least 127,000 events/s. At 5,300 events/s, p99 from the transaction to a consumer of Kafka was 230 ms, of which the reader's interval is 200.
 
 At scale 1 the export did not keep up, although it encodes on all cores and flushes once per 20 ms. It wrote 128,000 to 149,000 events a second of about 177,000, on 6 vCPUs that it shared with the generator, the broker and the consumer.
-The node's thread for the stream used only 0.1 cores.
+The node's thread for the stream used only 0.1 cores. In a profile of `SinkBenchmark` on two busy cores, at 110,000 events a second, JSON took about half of the export's CPU, and Kafka's producer most of the rest.
+Whether the export's serial part or the six vCPUs set the limit is not known. A writer without protobuf's reflection, and several processes with a range of slots each, are untried.

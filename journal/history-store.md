@@ -93,7 +93,8 @@ I had expected the searches to work unchanged on a view that joins the sets. SQL
 A search therefore first lists the sets of its element.
 
 On three real nodes, the index applied **14,500 instances a second** while 5 million were created at 21,000, and was current 115 s after the last. That is half of the benchmark's rate, probably because
-its backlog reached 1.5 million and because each real shipment also moves through two jobs. Windows of checkpoints would be the next step. The load of a new index was not timed on a cluster.
+its backlog reached 1.5 million and because each real shipment also moves through two jobs. Windows of checkpoints would be the next step. 
+A new index on one node of two busy cores loaded 400,000 snapshots in 33 s. Its thread took 21 us for each, including the search indexes.
 
 The first rule for staging waited a whole linger for each further batch, so any load above one batch per linger would have committed only every 4 s. Now it waits a tenth once the linger has passed.
 
