@@ -20,3 +20,5 @@ No cycle remains between first-level packages, and `ModuleDependencyTest` keeps 
 The last leaves the callers of a changed signature or constant stale, and then fails at run time or tests old code. It is not the default; `-Dmaven.compiler.useIncrementalCompilation=false` selects it.
 
 The protobuf plugin's `cleanOutputDirectories` has no effect on its incremental builds, so a deleted message broke every existing checkout. Turning those off would recompile all modules each time. `bin/build` deletes a module's generated classes when a schema is newer.
+
+With release 0.4.0, an edit of one engine file and `JobTest` took 16, 14 and 19 s on four cores of a busy machine.
