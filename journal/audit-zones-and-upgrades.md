@@ -31,6 +31,11 @@ All shared their cores with other work, at load averages of 50 to 170, and ran w
 | `88e2a903` | 3 | 7 | Nine kinds | 3.5 s |
 | `ea2c29e5` | 6 | 9 | Five faults of a zone, two takeovers with an old disk, the upgrade | 3.0 s |
 
+The last three, on `9459e4ca`, are in [the guarantees](../docs/guarantees.md#independent-audit). Each passed at its first run, at load averages of up to 150.
+
+In the last run with zones, each of five finalizations was rightly refused, because the command needed longer to start than the fault, and a node was down by then. The sixth had no fault.
+So a fault during an accepted finalization is not shown. A next version should begin the fault when the command has connected.
+
 ## Checks outside the audit
 
 Scripts drove real processes through REST and the command line.
