@@ -150,6 +150,32 @@ class CatchUpTest {
   }
 
   @Test
+  @ExpectedFailure(message = "writes of the two followers")
+  void followerRestartsWithItsTokenBesideOneThatHasReceivedASnapshot() {
+    stopNodeWithState(1, 1, 10, 250_000);
+    cluster.keepsTokens = true;
+    cluster.getNode(1).killProcess();
+    cluster.getNode(1).start();
+    cluster.runForMillis(2_000);
+    node.start();
+    cluster.runForMillis(1_000);
+    assertThat(getCatchUp().snapshot()).isNotNull();
+    cluster.getNode(1).killProcess();
+    cluster.waitForWrites();
+    cluster.runForMillis(1_000);
+
+    cluster.getNode(0).killProcess();
+    cluster.getNode(1).start();
+
+    cluster.runForMillis(1_000);
+    long acknowledgedCount = cluster.getGroup().getAcknowledgedCount();
+    cluster.runForMillis(30_000);
+    assertThat(cluster.getGroup().getAcknowledgedCount())
+        .as("writes of the two followers")
+        .isGreaterThan(acknowledgedCount);
+  }
+
+  @Test
   void followersThatFallBehindInTurnSurviveTheLossOfTheLeader() {
     stopNodeWithState(1, 1, 10, 250_000);
     cluster.keepsTokens = true;
