@@ -12,7 +12,7 @@ The smallest cluster that answers it has six nodes: two per zone, so that a zone
 
 ## Setup
 
-Six VMs of 4 vCPUs, 16 GiB and 24 GB of disk, and a generator of 8 vCPUs, for 77 minutes. The round trip was 2.0 ms (p99 10 ms), the shortest available. An fsync took 0.4 ms (p99 4 ms), and one connection carried 130 to 190 MB/s.
+Six VMs of 4 vCPUs, 16 GiB and 24 GB of disk, and a generator of 8 vCPUs, for 76 minutes. The round trip was 2.0 ms (p99 10 ms), the shortest available. An fsync took 0.4 ms (p99 4 ms), and one connection carried 130 to 190 MB/s.
 The hosts withheld 0.1 to 1.0 vCPUs per node, and the network tunnel took 0.8. Settings are the defaults, with the AOT cache and `--index-max-bytes 0`. Every figure is from one run, and no run had a violation.
 
 ```sh
@@ -42,7 +42,7 @@ The slowest 1% spent half of their time held for another slot. With two voters, 
   Of the remaining 2.5 s, 1.3 s open the data directory. Starting Raft before the client servers would save 0.2 s, and was not built.
 - **The first run's refusals were its disks.** They were 97% full before the zone returned. I changed nothing for that.
 - **The zone returned by snapshots** after two minutes, since half of 3 GB of spare space does not hold that much log. Both nodes deleted all their stores to make room, and had caught up after 137 and 180 s.
-- Two of the three leaderships that returned to them stalled calls for 1.8 and 1.7 s. The engine ran within 30 ms each time. The cause is not known; both partitions had just been installed on a node that was still receiving others.
+- Two of the three leaderships that returned to them stalled calls for 1.8 and 1.7 s. The engine ran within 30 ms each time. The cause is not known; both partitions had been installed from a snapshot 6 s before.
 
 ## Twenty kills on full disks
 
@@ -59,6 +59,23 @@ Each kill of one of their partners was then [a loss of the majority](bugs/commit
 
 889,000 messages were refused, nearly all in the last three minutes, when the disks were below `min-free-disk`.
 **A log that yields all its space to garbage turns a restart of 6 s into a snapshot.** A floor of some seconds of log would have cost 0.1 GB. That was not built.
+
+## Twenty kills with room on the disks
+
+That run says little about a kill, so I emptied the machines and created 9 million instances with 9459e4cac. Both runs count. [The manual](../docs/performance.md#six-nodes-at-peak-load) has the tables.
+
+| Stall of each kill, ms | Misses |
+| --- | --- |
+| 259, 191, 238, 267, 194, 562, 382, 561, 208, 477, 293, 289, 207, 206, 157, 180, 221, 352, 177, 415 | The median of 248 against 200, and two kills against 500 |
+
+Without a fault, the longest wait in 5 s was 115 to 175 ms on these machines. Ten kills met a survivor that was still warming up, among them both over 500 ms, for which the target is 1 s. Three hit the control leader. 77 jobs waited for their timeout.
+
+With one node down, the highest load without a refusal was 62,500 messages/s, for only 22 s. At 37,500 to 50,000 the nodes' JVMs used 1.8 vCPUs each, and each machine had over 1 idle. No load was held for 5 minutes, and none had a p99 under 50 ms.
+
+## The resize
+
+At 7,500 messages/s, each of four sources moved 0.94 million instances, as each of 16 does when 20 million grow to 64 partitions at scale 1. The limit of 12 MiB/s per move allows 91 s, and it took 144. The first 30 s ran at about half the rate, as the throttle rose.
+At the former 4 MiB/s, which applied from twelve moves on, the limit alone would be 272 s.
 
 ## Leaderships by load
 
