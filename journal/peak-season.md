@@ -74,7 +74,7 @@ With one node down, the highest load without a refusal was 62,500 messages/s, fo
 
 ## The resize
 
-At 7,500 messages/s, each of four sources moved 0.94 million instances, as each of 16 does when 20 million grow to 64 partitions at scale 1. The limit of 12 MiB/s per move allows 91 s, and it took 144. The first 30 s ran at about half the rate, as the throttle rose.
+At 7,500 messages/s, each of four sources moved 0.94 million instances, as each of 16 does when 20 million grow to 64 partitions at scale 1. The limit of 12 MiB/s per move allows 91 s, and it took 144. The first half of the time moved 38 MB/s, and the second 27.
 At the former 4 MiB/s, which applied from twelve moves on, the limit alone would be 272 s.
 
 ## Leaderships by load
