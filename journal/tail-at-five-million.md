@@ -38,7 +38,7 @@ of 35 MB before it rewrites 500, which is 0.8 times the flushes. Waiting for 24 
 | The same with merges, without holding | 9 / 374 | 369 | 9 | 9 of 12 | 268 |
 | No period, a new thread at 50% | 6 / 21 | 18 | | 11 of 11 | 286 |
 
-**The size of the state is not the cause.** Without the index's backlog, 5 million instances have the latency of 200,000, and the merges add 1 ms. Three things remain:
+**In these short windows, the size of the state is not the cause.** Without the index, 5 million instances have the latency of 200,000, and the merges add 1 ms. Three things remain:
 
 1. **The disk throttles.** An fsync takes 0.4 ms, or about 100, and the slow ones hit all nodes at once. They came in every window with the index, and in three of ten at scale 1 without it, at 260 to 320 MB/s. One window of 409 MB/s had none, and neither deletions nor the length of a burst
    predict them: 512 MB at 2 GB/s delayed a log by at most 14 ms. The likeliest cause is the host's limit on dirty pages, which the guest cannot see. The only remedy is to write less, and [the index now does](history-cost.md).
@@ -46,6 +46,22 @@ of 35 MB before it rewrites 500, which is 0.8 times the flushes. Waiting for 24 
 3. **From scale 1.5, one event loop.** Of two partition loops, one leads three groups. It is busy for 83% of the time at scale 1.5 and 88% at scale 2, as a mean over the nodes. At 1.5, with no slow fsync, 7% of the requests waited 86 ms in its queue.
 
 The [elections](bugs/busy-disk-moves-leaders.md) and the [full collections](collector.md#full-collections-after-a-burst) followed from the first, and from overload.
+
+## The final run
+
+With the cheaper index, [the shorter period](loop-period.md) and both fixes, I expected scale 1 to be sustained. **It was not: p99 was 1,820 ms over 5 minutes, and 1% of the messages were not served.** [Performance](../docs/performance.md#capacity) has the windows.
+
+| In the window of 5 minutes | |
+| --- | --- |
+| Fsyncs over 50 ms; over 250 ms | 1,909; 78. The mean was 2.0 ms, against 0.5 on the quiet host |
+| vCPUs that the host withheld | 1.0, against at most 0.1 |
+| MB/s: log; flushes; merges; index | 121; 91; 85; 63 |
+| Requests over 100 ms, and their mean commit | 31%; 206 ms |
+| Elections; full collections, also at scales 1.5 and 2 | 0; 0 |
+
+The run cannot separate the busy host from the load, and there was no second one. But 372 MB/s is above the rate at which the quiet host already throttled now and then, so a better host may not suffice.
+**What stands in the way is 12 KB of writes per message to one disk**, for 1 KB of mutations: three replicas write each byte to the log, to a flush and about once to a merge. The next steps are a run with a disk per node,
+and records that append a message instead of rewriting their mailbox, which would shrink all three. A p99 of 25 ms needs loops without a period, at 286 us per message, or fewer commits per message.
 
 ## Not adopted
 
