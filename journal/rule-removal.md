@@ -73,3 +73,18 @@ Only a patch that passes its named test gets the whole set, so a stale name cost
 
 At a3a55d98, 79 patches outside admission, tokens and demotion were all detected, in about 25 minutes on a busy machine. Eight passed the first test that I named. Two of those names came from the table above:
 `last-chunk-after-commit` and `freeze-at-proposal` no longer fail their own scenarios, but fail `lostChunkIsNotSkipped`.
+
+## A failure is not always a detection
+
+At `4d02be98`, all 165 removals failed the simulator. Reading each failure showed that two of them proved nothing, and that one rule had no scenario left.
+
+| Patch | What had counted | Now |
+| --- | --- | --- |
+| `absent-answer` | An `@ExpectedFailure` test passed, because the rule causes that known wait | `run.sh` excludes such tests. A scenario of `DemotionTest` shows diverging replicas |
+| `timelines` | The patch left a list empty, and every control leader threw an exception | It gives all timelines one id. A scenario of `RestoreTest` shows diverging replicas |
+| `last-chunk-after-commit` | A real violation, but only in a seed | `HandoffRuleTest.lastChunkWaitsForTheCommitOfTheRelease` |
+
+The unpatched run also lacked three classes that patches name, so a failure of the product there would have counted too. It now has them.
+One removal took 12 minutes, because a test of seeds ran all 64 after the first had failed. `simulation.failFast` ends it.
+
+At `b87142228`, all 166 removals failed an assertion or an invariant.

@@ -111,3 +111,36 @@ now recovers from a target that has lost chunks. Its scenario therefore also rep
 At `55689339`, seeds 1 to 2,000 of `RandomSimulationTest` passed, and so did 4,001 to 4,500 with `simulation.replicas=5`.
 
 At `85e906aa`, all 60 rule removals failed the simulator. At `c2111538`, the same 2,500 seeds passed, and so did seeds 1 to 500 of `HeldEffectSimulationTest.passesSeeds`.
+
+## Release 0.4.0
+
+A seed of `RandomSimulationTest` now costs 1.1 to 2.3 core-seconds. "Moves" means that `RESIZE,HANDOFF_FAILURE` were added.
+
+| Commit | Test | Seeds | First result |
+| --- | --- | --- | --- |
+| `4d02be98` | `RandomSimulationTest` | 1 to 2,000 | Seed 1547: [an acknowledgement had an old checkpoint](bugs/handoff-acknowledgement-has-an-old-checkpoint.md) |
+| `4d02be98` | Five replicas | 4,001 to 4,500 | No failure |
+| `5905f29c5` | Moves | 2,001 to 2,800 | Seeds 2666 and 2702 hang after [a skip during a snapshot](bugs/commits-wait-for-a-snapshot.md) |
+| `b2760da42` | Five replicas, with `RESIZE` | 5,001 to 5,500 | Seed 5412: the same |
+| `b2760da42` | Every test of seeds but `CostlyInputTest` | 1 to 64 each, with moves in `RandomSimulationTest` | Seven failures, below |
+| `685da72b8`, with the skip reverted | Moves; five replicas | 6,001 to 6,700; 7,001 to 7,400 | No failure |
+| `b87142228` | Moves; five replicas with `RESIZE` | 1 to 64 and 2,401 to 2,800; 5,301 to 5,500 | No failure |
+| `b87142228` | Held effects, events, the archive, reclamation, elements, repairs and the short log | 1 to 64 each | `RandomArchiveTest` 7: [a promotion waits](bugs/first-archive-record-lacks-the-lease.md) |
+
+| Test and seed | Cause |
+| --- | --- |
+| `RepairSimulationTest` 34, `ElementSimulationTest` 34 | **The skip lost a partition.** It was reverted 40 minutes after its commit |
+| `ReclamationTest` 25 | A hang after the skip |
+| `RepairSimulationTest.continuesAfterAPromotion` 59 | The test waited for a record that the standby had passed by loading a later backup. It now accepts that, and still requires the record's time |
+| `RandomBackupTest` 40 | The simulator added a node of the old release to a cluster that a restore had raised to the next level. The node rightly refused to run |
+| `RepairSimulationTest.continuesAfterARestore` 20 and 44 | **Open.** The restore of 3,194 and 4,810 small objects takes 245 and 293 s on the slowest simulated store, and the test allows 200 s. With a longer timeout, all checks pass. The timeout was left as it is |
+
+The loss appeared in none of 1,364 seeds of `RandomSimulationTest`, and twice in 64 seeds of the other tests. A campaign should run those too.
+
+## The reproduction scripts
+
+Since an ended instance is returned with its state, scripts that take status 404 for its end fail in their set-up, or can pass without checking anything. They were run in a copy that maps the ended states to 404.
+The copy also confirms the time and the disk after an upgrade, runs the demoted replica's case on five nodes, and accepts a replay after a damaged manifest only if every instance is intact.
+
+At `b87142228`, 126 of its 131 scripts passed at first, with ten at a time on a busy machine. Three failed in their set-up, and passed when they ran again. `restart-after-wipe-stops-group` and `stop-ends-node-sdk-stream` show known issues,
+and so does the original of the demoted replica's case, on three nodes.
