@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tierflow</groupId>
   <artifactId>tierflow</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Tierflow</name>
   <description>A replicated BPMN workflow cluster for Zeebe clients.</description>

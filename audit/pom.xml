@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tierflow</groupId>
     <artifactId>tierflow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tierflow-audit</artifactId>
   <description>Records client histories and checks them. Depends on no other Tierflow module.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tierflow</groupId>
     <artifactId>tierflow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tierflow-export</artifactId>
   <description>The client of the stream of events, and sinks for JSON Lines and Kafka. No node may load this module.</description>

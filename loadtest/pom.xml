@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tierflow</groupId>
     <artifactId>tierflow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tierflow-loadtest</artifactId>
   <description>Load generator, simulated workers, history checker and fault scenarios.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tierflow</groupId>
     <artifactId>tierflow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tierflow-transport</artifactId>
   <description>Node-to-node connections.</description>

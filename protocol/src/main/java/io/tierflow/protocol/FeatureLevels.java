@@ -18,7 +18,7 @@ public final class FeatureLevels {
    */
   private static final int MIN_LEVEL = 4;
 
-  private static final int MAX_LEVEL = 4;
+  private static final int MAX_LEVEL = 5;
 
   public static final VersionRange SUPPORTED =
       VersionRange.newBuilder().setMin(MIN_LEVEL).setMax(MAX_LEVEL).build();

@@ -2,7 +2,7 @@ package io.tierflow.protocol;
 
 /** Names this build to operators. Only {@link FeatureLevels} decides what it can run with. */
 public final class Release {
-  private static final String VERSION = "0.4.0";
+  private static final String VERSION = "0.5.0";
 
   private Release() {}
 
