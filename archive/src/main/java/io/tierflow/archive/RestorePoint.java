@@ -43,6 +43,8 @@ public record RestorePoint(BackupManifest base, @Nullable ArchiveRecord last) {
         .setCheckpoint(cut.getCheckpoint())
         .setCutMillis(cut.getCutMillis())
         .setOriginClusterId(cut.getOriginClusterId())
+        .clearSourceAncestors()
+        .addAllSourceAncestors(cut.getAncestorsList())
         .setHistorySettings(cut.getHistorySettings());
   }
 }

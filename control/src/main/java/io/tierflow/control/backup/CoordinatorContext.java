@@ -7,6 +7,7 @@ import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.MetadataOrBuilder;
@@ -55,6 +56,10 @@ public record CoordinatorContext(
             header.getRestore().getPhase() == Restore.Phase.FINISHED
                 ? header.getRestore().getOriginClusterId()
                 : header.getClusterId())
+        .addAllAncestors(
+            header.getFeatureLevel() >= Restores.ANCESTORS_LEVEL
+                ? Restores.listAncestors(header)
+                : List.of())
         .setCheckpoint(header.getCheckpoint() - 1)
         .setCutMillis(getWallClockMillis())
         .setFeatureLevel(header.getFeatureLevel())
