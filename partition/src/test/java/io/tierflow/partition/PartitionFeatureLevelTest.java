@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.partition.commit.PartitionCounters;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
@@ -29,7 +30,8 @@ class PartitionFeatureLevelTest {
   /** The header stops it even if its own copy of the metadata is outdated. */
   @Test
   void aLeaderWhoseBuildLacksTheStoredLevelStartsNoEngine() throws Exception {
-    fixture.publishFeatureLevel(5);
+    int newerLevel = FeatureLevels.SUPPORTED.getMax() + 1;
+    fixture.publishFeatureLevel(newerLevel);
     writeAndGetLevel();
     fixture.publishFeatureLevel(4);
 
@@ -38,7 +40,7 @@ class PartitionFeatureLevelTest {
               fixture.startNewTerm(1);
               fixture.scheduler.runFor(Duration.ofSeconds(1));
             })
-        .hasStackTraceContaining("a partition at feature level 5");
+        .hasStackTraceContaining("a partition at feature level " + newerLevel);
   }
 
   @Test

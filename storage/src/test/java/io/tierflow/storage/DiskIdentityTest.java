@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.testing.SimulatedCrash;
@@ -41,9 +42,11 @@ class DiskIdentityTest {
 
   @Test
   void refusesANewerVersionWithoutReportingDamage() {
-    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, 5)))
+    int newerVersion = FeatureLevels.SUPPORTED.getMax() + 1;
+
+    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, newerVersion)))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 5");
+        .hasMessageContaining("version " + newerVersion);
   }
 
   @Test
