@@ -96,7 +96,9 @@ final class LagBenchmark {
   /** Requires the process of examples/shipment, whose instances are the probes. */
   private void measureSearches(long windowMillis) throws Exception {
     String definitionKey =
-        sendRequest("process-definitions/search", "{'filter': {'processDefinitionId': 'shipment'}}")
+        sendRequest(
+                "process-definitions/search",
+                "{'filter': {'processDefinitionId': 'tierflow-shipment'}}")
             .at("/items/0/processDefinitionKey")
             .asText();
     Random random = new Random(1);
@@ -105,7 +107,8 @@ final class LagBenchmark {
         () -> {
           Thread.sleep(random.nextInt(1000));
           timeChange();
-          String running = "{'filter': {'processDefinitionId': 'shipment', 'state': 'ACTIVE'";
+          String running =
+              "{'filter': {'processDefinitionId': 'tierflow-shipment', 'state': 'ACTIVE'";
           timeRequest(
               "page at customs",
               "process-instances/search",

@@ -8,6 +8,7 @@ import io.tierflow.loadtest.fake.FakeCluster;
 import io.tierflow.loadtest.fake.FakeEngine.Defect;
 import io.tierflow.loadtest.load.SlotDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +163,23 @@ class BenchCommandTest {
       assertThat(checker.get("abandonedInstances").asInt()).isZero();
       assertThat(checker.get("verifiedMessages")).isEqualTo(checker.get("acknowledgedMessages"));
       assertThat(cluster.getEngine().getInstanceCount()).isZero();
+    }
+  }
+
+  @Test
+  void populationOfVersionOneKeepsItsNames(@TempDir Path state) throws IOException {
+    Path header = state.resolve("population.json");
+    Files.writeString(
+        header,
+        """
+        {"version":1,"id":"1z141z3abc","workload":"SIMPLE","seed":1,"shard":"","threadCount":1,"population":20}
+        """);
+    try (FakeCluster cluster = new FakeCluster(1, Defect.NONE)) {
+      CommandResult result = runBench(cluster, "--verify-sample 0 --state " + state);
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      assertThat(cluster.getEngine().getProcessIds()).containsExactly("simple");
+      assertThat(header).content().contains("\"version\":1");
     }
   }
 

@@ -181,6 +181,7 @@ final class BurstCases {
             + (index == run.size() ? -1 : 0)
             + ","
             + CaseRequests.formatPayload(index, SMALL_PAYLOAD_BYTES);
-    run.client().publishMessage(CaseRequests.createMessage("depot", run.id(), index, fields));
+    String name = createModels(run).qualifyMessageName("depot");
+    run.client().publishMessage(CaseRequests.createMessage(name, run.id(), index, fields));
   }
 }

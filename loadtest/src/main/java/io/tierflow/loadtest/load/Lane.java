@@ -38,6 +38,7 @@ final class Lane {
 
   Lane(
       LoadSettings settings,
+      ProcessModels models,
       String runId,
       @Nullable StateDirectory state,
       int index,
@@ -52,7 +53,6 @@ final class Lane {
       // Runs share the plan, but must not choose the same shipments.
       random = new SplittableRandom(random.nextLong() + runId.hashCode());
     }
-    ProcessModels models = new ProcessModels(settings.workload(), settings.shard());
     RequestFactory requests =
         new RequestFactory(
             models,

@@ -49,6 +49,7 @@ public final class LoadRun implements AutoCloseable {
   private final EventLoopGroup loops;
   private final GatewayDirectory directory;
   private final List<Lane> lanes = new ArrayList<>();
+  private final ProcessModels models;
   private final WorkerFleet workers;
   private final @Nullable StateDirectory state;
   private double currentScale;
@@ -59,6 +60,11 @@ public final class LoadRun implements AutoCloseable {
     Path stateDirectory = settings.options().stateDirectory();
     state =
         stateDirectory == null ? null : new StateDirectory(stateDirectory, settings, generateId());
+    models =
+        new ProcessModels(
+            settings.workload(),
+            state == null ? ProcessModels.DEFAULT_PREFIX : state.getNamePrefix(),
+            settings.shard());
     this.progress = progress;
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -73,13 +79,15 @@ public final class LoadRun implements AutoCloseable {
             loops.next(),
             progress);
     for (int index = 0; index < settings.threadCount(); index++) {
-      lanes.add(new Lane(settings, runId, state, index, loops.next(), directory, originNanos));
+      lanes.add(
+          new Lane(settings, models, runId, state, index, loops.next(), directory, originNanos));
     }
     List<EventLoop> workerLoops =
         Stream.generate(loops::next).limit(settings.getWorkerThreadCount()).toList();
     workers =
         new WorkerFleet(
             settings,
+            models,
             state == null ? List.of(runId) : List.of(runId, state.getPopulationId()),
             lanes,
             directory,
@@ -152,9 +160,7 @@ public final class LoadRun implements AutoCloseable {
 
   private void deployProcesses() throws IOException, InterruptedException {
     var command =
-        Command.createRetried(
-            GatewayGrpc.getDeployResourceMethod(),
-            new ProcessModels(settings.workload(), settings.shard()).createDeployment());
+        Command.createRetried(GatewayGrpc.getDeployResourceMethod(), models.createDeployment());
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     Lane lane = lanes.getFirst();
     lane.context

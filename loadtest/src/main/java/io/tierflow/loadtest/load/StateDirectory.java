@@ -1,6 +1,7 @@
 package io.tierflow.loadtest.load;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tierflow.loadtest.workload.ProcessModels;
 import io.tierflow.loadtest.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,7 @@ import java.util.Optional;
  * one {@link InstanceTable} per lane. It is locked while it is open.
  */
 public final class StateDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String HEADER_FILE = "population.json";
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -34,11 +35,14 @@ public final class StateDirectory implements AutoCloseable {
   private final Path directory;
   private final FileChannel lockChannel;
   private final String populationId;
+  private final int version;
 
   /** Opens the directory, and creates it with {@code newId} if it holds no population. */
   StateDirectory(Path directory, LoadSettings settings, String newId) throws IOException {
     this.directory = Files.createDirectories(directory);
-    populationId = readHeader(directory).map(Header::id).orElse(newId);
+    Optional<Header> saved = readHeader(directory);
+    populationId = saved.map(Header::id).orElse(newId);
+    version = saved.map(Header::version).orElse(FORMAT_VERSION);
     lockChannel =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -48,7 +52,7 @@ public final class StateDirectory implements AutoCloseable {
     }
     Header header =
         new Header(
-            FORMAT_VERSION,
+            version,
             populationId,
             settings.workload(),
             settings.seed(),
@@ -75,15 +79,20 @@ public final class StateDirectory implements AutoCloseable {
       return Optional.empty();
     }
     Header header = JSON.readValue(file.toFile(), Header.class);
-    if (header.version() != FORMAT_VERSION) {
+    if (header.version() < 1 || header.version() > FORMAT_VERSION) {
       throw new IOException(
-          "%s has version %d, expected %d".formatted(file, header.version(), FORMAT_VERSION));
+          "%s has version %d, expected 1 to %d".formatted(file, header.version(), FORMAT_VERSION));
     }
     return Optional.of(header);
   }
 
   String getPopulationId() {
     return populationId;
+  }
+
+  /** The instances of a population of version 1 wait for names without a prefix. */
+  String getNamePrefix() {
+    return version == 1 ? "" : ProcessModels.DEFAULT_PREFIX;
   }
 
   Path getTableFile(int lane) {

@@ -32,13 +32,13 @@ final class WorkerFleet {
    */
   WorkerFleet(
       LoadSettings settings,
+      ProcessModels models,
       List<String> namePrefixes,
       List<Lane> lanes,
       GatewayDirectory directory,
       List<EventLoop> connectionLoops) {
     this.namePrefixes = namePrefixes;
     this.lanes = lanes;
-    ProcessModels models = new ProcessModels(settings.workload(), settings.shard());
     JobType[] types = JobType.values();
     for (int index = 0; index < settings.workerCount(); index++) {
       JobType type = types[Math.min(index / 2 % TYPE_CYCLE, types.length - 1)];
@@ -88,13 +88,12 @@ final class WorkerFleet {
     public void onJob(Worker worker, ActivatedJob job) {
       JobVariables variables = JobVariables.parseJson(type, job.getVariables());
       if (variables == null) {
-        // Another application uses this job type. Its job is not ours to complete.
+        // The job is not of a benchmark's instance, so it must not be completed.
         worker.releaseJob(job);
       } else if (namePrefixes.contains(variables.name().runId())) {
         Lane owner = lanes.get(variables.name().lane());
         Loops.runOn(owner.context.loop(), () -> owner.jobHandler.handleJob(worker, job, variables));
       } else {
-
         Loops.runOn(
             workerLane.context.loop(),
             () -> workerLane.jobHandler.completeForeignJob(worker, job, variables));

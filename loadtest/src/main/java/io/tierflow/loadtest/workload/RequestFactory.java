@@ -92,7 +92,7 @@ public final class RequestFactory {
     json.append("{\"value\":").append(message.value());
     json.append(",\"action\":").append(message.getAction());
     return PublishMessageRequest.newBuilder()
-        .setName(message.stream().messageName)
+        .setName(models.qualifyMessageName(message.stream().messageName))
         .setCorrelationKey(
             message.stream() == Message.Stream.CUSTOMS ? CUSTOMS_PREFIX + name : name)
         .setMessageId(name + ":" + message.position())

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
@@ -46,7 +47,10 @@ public final class FakeEngine {
 
   private static final class Instance {
     long key;
-    String suffix;
+
+    /** The process id with %s for its name, which gives the job types. */
+    String nameFormat;
+
     ObjectNode variables;
     int tokenCount;
   }
@@ -66,6 +70,7 @@ public final class FakeEngine {
   private final Map<String, Instance> subscriptions = new HashMap<>();
   private final Map<String, List<PublishMessageRequest>> bufferedMessages = new HashMap<>();
   private final Set<String> seenIds = new HashSet<>();
+  private final Set<String> processIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, Job> jobs = new HashMap<>();
   private final Map<String, Queue<Job>> activatableJobs = new HashMap<>();
   private final Map<String, Queue<Consumer>> consumers = new HashMap<>();
@@ -90,6 +95,10 @@ public final class FakeEngine {
     }
   }
 
+  public Set<String> getProcessIds() {
+    return processIds;
+  }
+
   long createInstance(CreateProcessInstanceRequest request, String idempotencyKey) {
     return creationResults.computeIfAbsent(
         idempotencyKey,
@@ -104,7 +113,8 @@ public final class FakeEngine {
   private long startInstance(CreateProcessInstanceRequest request) {
     Instance instance = new Instance();
     instance.key = nextKey++;
-    instance.suffix = request.getBpmnProcessId().replaceFirst("^[a-z]+", "");
+    processIds.add(request.getBpmnProcessId());
+    instance.nameFormat = request.getBpmnProcessId().replaceFirst("^(tierflow-)?[a-z]+", "$1%s");
     instance.variables = (ObjectNode) parseJson(request.getVariables());
     instances.put(instance.key, instance);
     if (instance.variables.path("resumed").asBoolean(true)) {
@@ -153,9 +163,9 @@ public final class FakeEngine {
       return;
     }
     JsonNode payload = parseJson(message.getVariables());
-    boolean isCustoms = message.getName().equals("customs");
+    boolean isCustoms = message.getName().endsWith("customs");
     String checksumName = isCustoms ? "customsChecksum" : "checksum";
-    long factor = message.getName().equals("depot") ? 1 : 31;
+    long factor = message.getName().endsWith("depot") ? 1 : 31;
     long checksum = instance.variables.get(checksumName).asLong() * factor;
     instance.variables.put(
         checksumName, (checksum + payload.get("value").asLong()) % 1_000_000_007);
@@ -195,7 +205,7 @@ public final class FakeEngine {
 
   private void offerJob(Job job) {
     job.deadlineMs = Long.MAX_VALUE;
-    String type = job.type + job.instance.suffix;
+    String type = job.instance.nameFormat.formatted(job.type);
     activatableJobs.computeIfAbsent(type, _ -> new ArrayDeque<>()).add(job);
     dispatchJobs(type);
   }

@@ -3,16 +3,19 @@ package io.tierflow.loadtest.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Resource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class MessagePlanTest {
   private static final int SHIPMENT_COUNT = 500_000;
@@ -72,6 +75,22 @@ class MessagePlanTest {
     assertThat(requests.createPublication(plan.getMessage(7, 3)).getVariables()).hasSize(150);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void sharesNoNameWithAnApplication(Workload workload) throws IOException {
+    Pattern names =
+        Pattern.compile(
+            "<\\w+:(?:process id|(?:message|signal) [^>]*name|\\w+ [^>]*?\\b(?:type|processId))=\"([^\"]+)");
+    for (Resource resource :
+        new ProcessModels(workload, "").createDeployment().getResourcesList()) {
+      assertThat(names.matcher(resource.getContent().toStringUtf8()).results())
+          .map(match -> match.group(1))
+          .filteredOn(name -> !name.startsWith("bpmn:"))
+          .hasSizeGreaterThan(1)
+          .allMatch(name -> name.startsWith("tierflow-"));
+    }
+  }
+
   @Test
   void suffixesProcessIdsAndJobTypesWithTheShard() throws IOException {
     String model =
@@ -83,7 +102,9 @@ class MessagePlanTest {
 
     assertThat(model)
         .contains(
-            "process id=\"shipment-b\"", "bpmnElement=\"shipment-b\"", "type=\"send-invoice-b\"")
+            "process id=\"tierflow-shipment-b\"",
+            "bpmnElement=\"tierflow-shipment-b\"",
+            "type=\"tierflow-send-invoice-b\"")
         .contains("serviceTask id=\"send-invoice\"")
         .doesNotContain("type=\"notify-customer\"");
   }
