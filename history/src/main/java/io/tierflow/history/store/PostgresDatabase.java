@@ -8,22 +8,38 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Properties;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PGPropertyUtil;
 import org.postgresql.util.PSQLState;
 
 /** A PostgreSQL database. The tables are in the connection's current schema. */
 public final class PostgresDatabase implements Database {
+  /** The driver logs the part of a URL that it cannot parse, which can be a password. */
+  private static final List<Logger> URL_PARSER_LOGS =
+      List.of(
+          Logger.getLogger(Driver.class.getName()),
+          Logger.getLogger(PGPropertyUtil.class.getName()));
+
+  static {
+    URL_PARSER_LOGS.forEach(log -> log.setLevel(Level.OFF));
+  }
+
   private final String url;
 
   /** The parameters of {@code url}, a JDBC URL with or without "jdbc:", override the defaults. */
   public PostgresDatabase(String url) {
     this.url = url.replaceFirst("^(jdbc:)?", "jdbc:");
-    if (Driver.parseURL(this.url, null) == null) {
+    Properties parts = Driver.parseURL(this.url, null);
+    // The driver takes USER:PASSWORD@HOST for a host name, which each failed connection would log.
+    if (parts == null || String.valueOf(PGProperty.PG_HOST.getOrDefault(parts)).contains("@")) {
       // The URL can contain a password, so the message omits it.
       throw new IllegalArgumentException(
-          "The PostgreSQL URL must have the form postgresql://HOST:PORT/DATABASE?user=NAME");
+          "The PostgreSQL URL must have the form postgresql://HOST:PORT/DATABASE?user=NAME[&password=TEXT]");
     }
   }
 
