@@ -20,11 +20,9 @@ final class ResultWaits {
   /** The router exempts waits from its limits, and bounds only those of creations. */
   private static final int MAX_TASK_WAIT_COUNT = 10_000;
 
-  private static final CallResult LISTENERS_PENDING =
-      CallResult.createFailure(
-          Outcome.RESULT_TIMEOUT,
-          "The change was accepted, but the user task's listeners have not ended in time. They"
-              + " still apply or deny it. Check the task's state, incidents and workers");
+  private static final String LISTENERS_PENDING =
+      "The change was accepted, but the user task's listeners have not ended in time. They still"
+          + " apply or deny it. Check the task's state, incidents and workers";
 
   private final CoreContext context;
   private final RequestRouter router;
@@ -61,19 +59,30 @@ final class ResultWaits {
     long deadlineMillis =
         getMonotonicMillis() + Math.min(timeoutMillis, GatewayCore.MAX_WAIT_MILLIS);
     long taskKey = Requests.getTargetKey(request);
+    // Clients repeat a call after a timeout by themselves, which could overwrite a later change.
+    CallResult timeout =
+        CallResult.createFailure(
+            Requests.isSafeToRepeat(request, timeoutMillis)
+                ? Outcome.RESULT_TIMEOUT
+                : Outcome.UNKNOWN,
+            LISTENERS_PENDING);
     router.submitCall(
         request,
         timeoutMillis,
         callback.deriveCallback(
-            result -> continueChange(taskKey, result, deadlineMillis, callback)));
+            result -> continueChange(taskKey, result, timeout, deadlineMillis, callback)));
   }
 
   private void continueChange(
-      long taskKey, CallResult result, long deadlineMillis, ResultCallback callback) {
+      long taskKey,
+      CallResult result,
+      CallResult timeout,
+      long deadlineMillis,
+      ResultCallback callback) {
     if (!result.response().getIsPending()) {
       callback.accept(result);
     } else if (taskWaitCount >= MAX_TASK_WAIT_COUNT) {
-      callback.accept(LISTENERS_PENDING);
+      callback.accept(timeout);
     } else {
       taskWaitCount++;
       long pendingKey = result.response().getKey();
@@ -84,8 +93,7 @@ final class ResultWaits {
             taskWaitCount--;
             // A failure of the wait has no key, and must not look like a refusal of the change.
             boolean isOfChange = next.response().getKey() == pendingKey;
-            continueChange(
-                taskKey, isOfChange ? next : LISTENERS_PENDING, deadlineMillis, callback);
+            continueChange(taskKey, isOfChange ? next : timeout, timeout, deadlineMillis, callback);
           }));
     }
   }

@@ -11,7 +11,9 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,6 +71,24 @@ class AppliedStatusTest {
     assertResult(
         losesFirstAnswer ? Outcome.UNKNOWN : Outcome.INTERNAL,
         losesFirstAnswer ? "unknown" : "INTERNAL");
+  }
+
+  @ParameterizedTest
+  @CsvSource({", UNKNOWN", "key-1, RESULT_TIMEOUT"})
+  void changeThatWaitsForListenersTimesOutOnlyIfItIsSafeToRepeat(
+      @Nullable String idempotencyKey, Outcome expected) {
+    fixture.cluster.responder =
+        request ->
+            request.hasSetVariables()
+                ? Response.newBuilder().setIsPending(true).setKey(7)
+                : FakeCluster.createResponse(Response.Status.SLOT_NOT_OWNED);
+    Request.Builder change = Request.newBuilder();
+    change.getSetVariablesBuilder().setElementInstanceKey(INSTANCE_KEY);
+
+    core.submitRequest(change.build(), 1_000, idempotencyKey, results::add);
+
+    assertResult(expected, "The change was accepted");
+    assertThat(results.getFirst().isSafeToRepeat()).isFalse();
   }
 
   private static Response.Builder describeInstance(InstanceView.Builder view) {
