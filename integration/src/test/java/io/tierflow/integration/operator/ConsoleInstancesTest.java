@@ -2,62 +2,22 @@ package io.tierflow.integration.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.camunda.client.CamundaClient;
 import io.camunda.client.api.response.ActivatedJob;
-import io.camunda.zeebe.model.bpmn.Bpmn;
-import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
-import io.camunda.zeebe.model.bpmn.builder.StartEventBuilder;
 import io.tierflow.integration.support.TestCluster;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
-/** A support team's work in the console. The tests share a node, and each has its own process. */
-@Tag("process")
-class ConsoleInstancesTest {
+/** A support team's work in the console. */
+class ConsoleInstancesTest extends ConsoleFixture {
   private static final String MARKUP = "<img id=injected src=x onerror=document.title='injected'>";
 
   /** A double cannot hold this number. */
   private static final long LARGE_NUMBER = 9_007_199_254_740_993L;
-
-  @TempDir static Path directory;
-  @AutoClose private static ConsolePage page;
-  @AutoClose private static TestCluster cluster;
-  @AutoClose private static CamundaClient client;
-
-  /** Also the prefix of its job types and correlation keys. */
-  private String processId;
-
-  @BeforeAll
-  static void startCluster() throws Exception {
-    page = new ConsolePage();
-    cluster = new TestCluster(directory, 1, Map.of("partitions", "2", "warm-up", "0s"));
-    assertThat(
-            TestCluster.runCommand(
-                    "history", "set", "--level=variables", "--address=" + cluster.getAddressList())
-                .exitCode())
-        .isZero();
-    client = cluster.openClient(0);
-    cluster.waitForIndex();
-  }
-
-  @BeforeEach
-  void openConsole(TestInfo test) throws Exception {
-    processId = test.getTestMethod().orElseThrow().getName();
-    page.openConsole(cluster, 0);
-  }
 
   @Test
   void listsTheShipmentsThatWaitAtCustoms() throws Exception {
@@ -301,13 +261,6 @@ class ConsoleInstancesTest {
         "the rest is running", () -> page.listTexts("#counts a").equals(List.of("Inspect4")));
   }
 
-  private static void runBatch(String confirmation, String expectedProgress) throws Exception {
-    page.clickText("dialog", "Count");
-    page.clickText("dialog", confirmation);
-    page.waitForText("#batches h2", "COMPLETED");
-    assertThat(page.getText("#batches .progress")).isEqualTo(expectedProgress);
-  }
-
   @Test
   void statesWhichIncidentsItOmits() throws Exception {
     deployModel(
@@ -404,64 +357,5 @@ class ConsoleInstancesTest {
     assertThat(page.getText("#matches"))
         .containsAnyOf("TERMINATED", "1 further instance just ended")
         .doesNotContain("Only");
-  }
-
-  private StartEventBuilder startModel(String suffix) {
-    return Bpmn.createExecutableProcess(processId + suffix).startEvent("start");
-  }
-
-  private void deployShipment(String taskId, String taskName) {
-    deployModel(
-        startModel("")
-            .exclusiveGateway("abroad")
-            .sequenceFlowId("export")
-            .conditionExpression("true")
-            .serviceTask(taskId, task -> task.name(taskName).zeebeJobType(processId + "customs"))
-            .intermediateCatchEvent("delivery")
-            .name("delivery")
-            .message(message -> message.name("delivered").zeebeCorrelationKeyExpression("id"))
-            .endEvent("end")
-            .moveToLastExclusiveGateway()
-            .sequenceFlowId("domestic")
-            .defaultFlow()
-            .endEvent("unused")
-            .done());
-  }
-
-  private static void deployModel(BpmnModelInstance model) {
-    client.newDeployResourceCommand().addProcessModel(model, "model.bpmn").execute();
-  }
-
-  private long createShipment(String suffix) {
-    return createInstance(processId, Map.of("id", processId + suffix));
-  }
-
-  private static long createInstance(String processId, Map<String, Object> variables) {
-    return client
-        .newCreateInstanceCommand()
-        .bpmnProcessId(processId)
-        .latestVersion()
-        .variables(variables)
-        .execute()
-        .getProcessInstanceKey();
-  }
-
-  /** Returns the jobs of one instance in the order of their creation. */
-  private List<ActivatedJob> activateJobs(String type, int count) throws Exception {
-    List<ActivatedJob> jobs = new ArrayList<>();
-    TestCluster.waitUntil(
-        "all jobs are activated",
-        () -> {
-          jobs.addAll(
-              client
-                  .newActivateJobsCommand()
-                  .jobType(processId + type)
-                  .maxJobsToActivate(count)
-                  .execute()
-                  .getJobs());
-          return jobs.size() == count;
-        });
-    jobs.sort(Comparator.comparingLong(ActivatedJob::getKey));
-    return jobs;
   }
 }

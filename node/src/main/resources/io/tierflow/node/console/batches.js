@@ -5,7 +5,7 @@ import { createBadge, createElement, createRow, createSpan, createTable, formatC
 import { changeQuery, createHref, refreshView } from './router.js';
 import {
   createButton, createCode, createHeading, createInstanceLink, createLink, createNote, createPanel, createState, createTime,
-  formatDuration, formatQuantity,
+  formatDuration, formatQuantity, hasAdjacentPage,
 } from './widgets.js';
 
 /**
@@ -28,8 +28,8 @@ const TITLE_BY_TYPE = {
 export const isFinished = batch => !['ACTIVE', 'SUSPENDED'].includes(batch.state);
 
 /** @type {(batch: Item) => HTMLElement} */
-export const createProgress = ({ progress, operationsCompletedCount, operationsFailedCount }) => createElement('div', { class: 'progress' },
-  createElement('progress', { value: progress }),
+export const createProgress = ({ state, progress, operationsCompletedCount, operationsFailedCount }) => createElement('div', { class: 'progress' },
+  !isFinished({ state }) && [createElement('progress', { value: progress }), createSpan('muted', `${Math.floor(100 * progress)}% searched`)],
   `${formatCount(operationsCompletedCount)} done`,
   operationsFailedCount > 0 && createBadge('bad', `${formatCount(operationsFailedCount)} failed`));
 
@@ -41,9 +41,11 @@ const describeBatch = batch => [TITLE_BY_TYPE[batch.batchOperationType], ' ', ba
  * @param {{limit: number, after?: string}} page
  */
 export async function loadFailures(batchOperationKey, page) {
-  const answer = await searchItems('batch-operation-items', { filter: { batchOperationKey, state: 'FAILED' }, page });
+  /** @type {(page: object) => Promise<import('./api.js').Page>} */
+  const search = page => searchItems('batch-operation-items', { filter: { batchOperationKey, state: 'FAILED' }, page });
+  const answer = await search(page);
   return {
-    nextCursor: answer.page.totalItems > answer.items.length && answer.page.endCursor,
+    nextCursor: await hasAdjacentPage(answer, search) && answer.page.endCursor,
     table: createTable(['Instance', 'Cause'], answer.items.map(item => createRow(createInstanceLink(item.processInstanceKey), createCode(item.errorMessage)))),
   };
 }
@@ -61,19 +63,25 @@ function createControls(batch) {
 }
 
 /**
- * Returns a view that loads itself again while a batch is active.
+ * Returns a view that loads itself again while a batch is active, or its node does not answer.
  * @type {(title: string, load: (query: Query) => Promise<{batches: Item[], content: Child}>) => View}
  */
 function createLiveView(title, load) {
   const panel = createPanel('batches', 'card live');
   let timer;
+  function scheduleRefresh() {
+    clearTimeout(timer);
+    timer = setTimeout(() => panel.element.isConnected && refreshView(), REFRESH_INTERVAL_MILLIS);
+  }
   return {
     title,
     element: panel.element,
     showQuery: query => panel.showResult(async () => {
-      const { batches, content } = await load(query);
-      clearTimeout(timer);
-      if (!batches.every(isFinished)) timer = setTimeout(() => panel.element.isConnected && refreshView(), REFRESH_INTERVAL_MILLIS);
+      const { batches, content } = await load(query).catch(error => {
+        if (!(error.status < 500)) scheduleRefresh();
+        throw error;
+      });
+      if (!batches.every(isFinished)) scheduleRefresh();
       return content;
     }),
   };

@@ -37,21 +37,34 @@ export function createDiagram(onSelect) {
 
 /**
  * Returns the flows that an instance has certainly taken. The history records only elements, so a
- * flow counts if its source has no alternative to it, or no other flow can have led to its target.
+ * flow counts if its source has no alternative to it, or nothing else can have led to its target.
  * @param {Model} model
  * @param {ElementCounts[]} counts
+ * @param {import('./api.js').Item[]} modifications They can activate an element without a flow, and skip one, which then does not count as completed.
  */
-export function findTakenFlows({ nodes, flows }, counts) {
+export function findTakenFlows({ nodes, flows }, counts, modifications) {
   const countsById = new Map(counts.map(item => [item.elementId, item]));
   const flowsBySource = Map.groupBy(flows, flow => flow.sourceId);
   const flowsByTarget = Map.groupBy(flows, flow => flow.targetId);
+  const activatedIds = new Set(modifications.flatMap(modification => modification.activatedElementIds ?? []));
+  // An activation also starts the enclosing sub-processes. The iteration reaches those that it adds.
+  activatedIds.forEach(id => nodes.has(id) && activatedIds.add(nodes.get(id).parentId));
+  const terminatedIds = new Set(modifications.flatMap(modification => modification.terminatedElementIds ?? []));
+  /** @type {(id: string) => boolean} */
+  const hasCompleted = id => countsById.get(id)?.completed > 0;
   /** @type {(sourceId: string) => boolean} */
   const takesAllFlows = sourceId => flowsBySource.get(sourceId).every(flow => !flow.isConditional)
     && (flowsBySource.get(sourceId).length === 1 || !/^(exclusive|inclusive|eventBased)Gateway$/.test(nodes.get(sourceId)?.type));
+  /** @type {(id: string) => boolean} */
+  const isEnteredByFlow = id => countsById.has(id) && !activatedIds.has(id);
+  /** @type {(isPossible: (flow: Flow) => boolean) => Flow[]} */
+  const findProvenFlows = isPossible => flows.filter(flow => isPossible(flow) && ((hasCompleted(flow.sourceId) && takesAllFlows(flow.sourceId))
+    || (isEnteredByFlow(flow.targetId) && flowsByTarget.get(flow.targetId).filter(isPossible).length === 1)));
   /** @type {(flow: Flow) => boolean} */
-  const isPossible = flow => countsById.get(flow.sourceId)?.completed > 0;
-  return flows
-    .filter(flow => isPossible(flow) && (takesAllFlows(flow.sourceId)
-      || (countsById.has(flow.targetId) && flowsByTarget.get(flow.targetId).filter(isPossible).length === 1)))
-    .map(flow => flow.id);
+  const hasLeftSource = flow => hasCompleted(flow.sourceId) || terminatedIds.has(flow.sourceId);
+  const provenBySource = Map.groupBy(findProvenFlows(hasLeftSource), flow => flow.sourceId);
+  /** An exclusive gateway takes one flow each time. @type {(flow: Flow) => boolean} */
+  const isExcluded = flow => nodes.get(flow.sourceId)?.type === 'exclusiveGateway' && !terminatedIds.has(flow.sourceId)
+    && provenBySource.get(flow.sourceId)?.length >= countsById.get(flow.sourceId)?.completed && !provenBySource.get(flow.sourceId).includes(flow);
+  return findProvenFlows(flow => hasLeftSource(flow) && !isExcluded(flow)).map(flow => flow.id);
 }

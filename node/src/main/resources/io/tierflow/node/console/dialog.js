@@ -40,7 +40,14 @@ export function openDialog({ title, content, label, isDestructive }, submit) {
     }
     confirmation.disabled = fields.disabled = false;
   };
-  dialog.onclose = () => dialog.remove();
+  // A dialog belongs to the page that has opened it.
+  const { hash } = location;
+  const closeAfterNavigation = () => location.hash !== hash && dialog.close();
+  addEventListener('hashchange', closeAfterNavigation);
+  dialog.onclose = () => {
+    removeEventListener('hashchange', closeAfterNavigation);
+    dialog.remove();
+  };
   document.body.append(dialog);
   dialog.showModal();
   return { dialog, confirmation };

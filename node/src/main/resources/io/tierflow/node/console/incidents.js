@@ -45,7 +45,7 @@ async function loadFromIndex(query) {
     searchItems('incidents', { filter: { ...filter, state }, sort: sortDescending('creationTime'), page }));
   return [
     createHeading(formatQuantity(page.totalItems, state === 'ACTIVE' ? 'open incident' : 'resolved incident'),
-      state === 'ACTIVE' && page.totalItems > 0 && createBatchRetryButton(filter), createRefresh()),
+      state === 'ACTIVE' && page.totalItems > 0 && createBatchRetryButton({ entities: 'incidents', filter, query }), createRefresh()),
     describeCoverage(index, state !== 'ACTIVE'),
     items.length > 0 ? createIncidentTable(items) : createNote('muted', 'No incident matches'),
     pager,

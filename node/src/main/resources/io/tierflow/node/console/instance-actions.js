@@ -1,5 +1,5 @@
 // The changes to one instance. Each function returns nothing for a token that may only read.
-import { identity, sendRequest } from './api.js';
+import { fetchJson, identity, sendRequest } from './api.js';
 import { openDialog } from './dialog.js';
 import { createElement, createSpan } from './dom.js';
 import { fetchVersions, getElementName } from './models.js';
@@ -21,6 +21,7 @@ async function openMigration(instance, model) {
   const versions = await fetchVersions(instance.processDefinitionId).catch(() => []);
   const form = createMigrationForm(
     instance.processDefinitionId,
+    instance.processDefinitionVersion,
     versions.filter(({ key, isDeleted }) => !isDeleted && key !== instance.processDefinitionKey),
     model,
     instance.activeElements.filter(({ type }) => type !== 'process').map(({ elementId }) => elementId));
@@ -61,17 +62,22 @@ export function createElementActions(instance, { elementId, elementInstanceKey }
 }
 
 /** @type {(incident: Item) => Child} */
-export const createRetryButton = ({ incidentKey, jobKey, errorType, errorMessage }) => identity.mayChangeInstances && createButton('Retry…', () => openDialog({
+export const createRetryButton = ({ incidentKey, jobKey, errorMessage }) => identity.mayChangeInstances && createButton('Retry…', () => openDialog({
   title: 'Retry this step?',
   content: [createCode(errorMessage), createNote('muted', 'The step gets one more attempt. If the cause remains, a new incident follows.')],
   label: 'Retry',
 }, async () => {
-  if (errorType === 'JOB_NO_RETRIES') await sendRequest('PATCH', `v2/jobs/${jobKey}`, { changeset: { retries: 1 } });
-  await sendRequest('POST', `v2/incidents/${incidentKey}/resolution`, {});
+  const resolveIncident = () => sendRequest('POST', `v2/incidents/${incidentKey}/resolution`, {});
+  // The page may be outdated, so the job is changed only once the engine has said that it has no retries.
+  await resolveIncident().catch(async error => {
+    if (error.status !== 409 || !jobKey) throw error;
+    await sendRequest('PATCH', `v2/jobs/${jobKey}`, { changeset: { retries: 1 } });
+    await resolveIncident();
+  });
 }), 'link');
 
 /**
- * Edits the variable `name` of a scope, or adds one.
+ * Edits the variable `name` of a scope, or adds one to the scope of an instance.
  * @type {(scopeKey: string, name?: string, value?: unknown) => Child}
  */
 export const createVariableButton = (scopeKey, name, value) => identity.mayChangeInstances && createButton(name === undefined ? 'Add…' : 'Edit…', () => {
@@ -80,6 +86,9 @@ export const createVariableButton = (scopeKey, name, value) => identity.mayChang
     { value: name === undefined ? '' : JSON.stringify(value, null, 2) });
   openDialog({ title: 'Set a variable', content: [createField('Name', nameInput), createField('Value, as JSON', valueInput)], label: 'Save' }, async () => {
     JSON.parse(valueInput.value);
+    if (name === undefined && Object.hasOwn((await fetchJson(`v2/process-instances/${scopeKey}`)).variables ?? {}, nameInput.value)) {
+      throw Object.assign(new Error(`The variable ${nameInput.value} exists. Use Edit to replace its value`), { status: 409 });
+    }
     // The text is sent as it was typed, so that no number is rounded.
     await sendRequest('PUT', `v2/element-instances/${scopeKey}/variables`,
       `{"local": true, "variables": {${JSON.stringify(name ?? nameInput.value)}: ${valueInput.value}}}`);

@@ -158,10 +158,13 @@ export function createInstanceView(key) {
     elements.showResult(async () => createActiveElements(instance, model));
     variables.showResult(async () => instance.endDate ? loadFinalVariables(instance) : createCurrentVariables(instance, model));
     timeline.showResult(async () => loadTimeline(await indexing, model, query));
-    counting.then(({ items }) => {
+    const operations = searchItems('operations', { filter: { processInstanceKey: key }, page: { limit: MAX_ITEM_COUNT } }).catch(() => null);
+    Promise.all([counting, operations]).then(([{ items }, modifications]) => {
       const counts = mergeCounts(instance, items);
       if (query !== currentQuery) return;
-      diagram.showModel(model, { counts, flowIds: model ? findTakenFlows(model, counts) : [], showsPath: true, selectedId: query.element });
+      const isProvable = model && modifications && modifications.page.totalItems <= modifications.items.length;
+      const flowIds = isProvable ? findTakenFlows(model, counts, modifications.items) : [];
+      diagram.showModel(model, { counts, flowIds, showsPath: true, selectedId: query.element });
     });
     return [createSummary(instance, await indexed, model), modelFailure];
   }

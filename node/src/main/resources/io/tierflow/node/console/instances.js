@@ -72,14 +72,22 @@ export function createInstanceTable(instances) {
       formatDuration(instance.startDate, instance.endDate))));
 }
 
+/** A condition that is ignored would widen the list, and its batches. @param {Query} query */
+function checkQuery({ state, version, variable, value }) {
+  if (state && !STATES.some(([name]) => name === state)) throw new Error(`The state ${state} is unknown`);
+  if (version && !/^[1-9]\d{0,8}$/.test(version)) throw new Error(`The version must be a positive number, but is ${version}`);
+  if (value && !variable) throw new Error("Enter the variable's name too");
+}
+
 /** @param {Query} query */
 async function loadInstances(query) {
+  checkQuery(query);
   const filter = createSearchFilter(query);
   const sort = [{ field: 'startDate', order: query.order === 'oldest' ? 'ASC' : 'DESC' }];
   const { items, page, index, pager } = await fetchPage(query, page => searchItems('process-instances', { filter, sort, page }));
   const hasActions = isRunningOnly(query) && query.process && page.totalItems > 0;
   return [
-    createHeading(formatQuantity(page.totalItems, 'instance'), hasActions && createBatchActions(filter), createRefresh()),
+    createHeading(formatQuantity(page.totalItems, 'instance'), hasActions && createBatchActions({ entities: 'process-instances', filter, query }), createRefresh()),
     describeCoverage(index, !isRunningOnly(query)),
     items.length > 0 ? createInstanceTable(items) : createNote('muted', 'No instance matches'),
     pager,
@@ -156,6 +164,7 @@ export function createInstancesView() {
 
   /** @param {Query} query */
   async function loadOverview(query) {
+    checkQuery(query);
     const versions = await fetchVersions(query.process);
     const chosen = versions.filter(({ version }) => !query.version || String(version) === query.version);
     const drawn = chosen.find(version => !version.isDeleted);
@@ -189,7 +198,7 @@ export function createInstancesView() {
     setOptions(controls.order, [['', 'Newest first'], ['oldest', 'Oldest first']], query.order);
     ['key', 'variable', 'value'].forEach(name => { controls[name].value = query[name] ?? ''; });
     ['from', 'to'].forEach(name => { controls[name].value = query[name] ? new Date(query[name]).toLocaleString('sv-SE').slice(0, 16) : ''; });
-    filterBar.querySelector('details').open ||= !!(query.from || query.to || query.variable);
+    filterBar.querySelector('details').open ||= !!(query.from || query.to || query.variable || query.value);
     overview.hidden = controls.version.disabled = controls.element.disabled = !query.process;
     if (query.process) {
       countList.showResult(() => loadOverview(query));

@@ -3,7 +3,7 @@ import { fetchXml, searchItems, sendRequest, sortDescending } from './api.js';
 
 /**
  * @import { Item } from './api.js'
- * @typedef {{id: string, name: string, type: string}} FlowNode
+ * @typedef {{id: string, name: string, type: string, parentId: string}} FlowNode
  * @typedef {{id: string, sourceId: string, targetId: string, isConditional: boolean}} Flow
  * @typedef {{xml: string, hasDiagram: boolean, height: number, nodes: Map<string, FlowNode>, flows: Flow[]}} Model
  * @typedef {{key: string, version: number, runningCount: number, isDeleted: boolean}} Version
@@ -50,7 +50,7 @@ function parseModel(document, processId) {
   const process = [...document.getElementsByTagNameNS(BPMN_NAMESPACE, 'process')].find(({ id }) => id === processId);
   const elements = [...process.getElementsByTagNameNS(BPMN_NAMESPACE, '*')];
   const nodes = new Map(elements.filter(element => NODE_TYPE.test(element.localName)).map(element =>
-    [element.id, { id: element.id, name: element.getAttribute('name') || element.id, type: element.localName }]));
+    [element.id, { id: element.id, name: element.getAttribute('name') || element.id, type: element.localName, parentId: element.parentElement.id }]));
   const flows = elements.filter(element => element.localName === 'sequenceFlow').map(flow => ({
     id: flow.id,
     sourceId: flow.getAttribute('sourceRef'),

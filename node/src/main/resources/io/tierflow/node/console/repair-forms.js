@@ -15,18 +15,23 @@ export const createTargetSelect = model => setOptions(createElement('select', { 
 /**
  * Elements with equal ids map to each other, so the form asks only for those that the target lacks.
  * @param {string} processId
- * @param {Version[]} targets
+ * @param {number} sourceVersion
+ * @param {Version[]} targets The newest first.
  * @param {Model | null} source
  * @param {string[]} activeIds The elements that need a mapping.
  */
-export function createMigrationForm(processId, targets, source, activeIds) {
-  const version = setOptions(createElement('select', { name: 'target-version', required: '' }), targets.map(({ key, version }) => [key, `v${version}`]));
+export function createMigrationForm(processId, sourceVersion, targets, source, activeIds) {
+  const version = setOptions(createElement('select', { name: 'target-version', required: '' }), [
+    ...(targets[0]?.version < sourceVersion ? [['', 'Choose…']] : []),
+    ...targets.map(({ key, version }) => [key, `v${version}${version < sourceVersion ? ', older' : ''}`]),
+  ]);
   const mappings = createPanel('mappings', '');
   /** @type {[string, HTMLSelectElement][]} */
   let selects = [];
   const showMappings = () => mappings.showResult(async () => {
     selects = [];
     if (targets.length === 0) return createNote('warn', 'No other version is deployed');
+    if (!version.value) return createNote('warn', 'No newer version is deployed');
     const target = await fetchModel(version.value, processId);
     selects = [...new Set(activeIds)].filter(id => !target.nodes.has(id)).map(id =>
       [id, setOptions(createElement('select', { name: 'mapping', required: '' }), [['', 'Choose…'], ...listElementOptions(target)])]);

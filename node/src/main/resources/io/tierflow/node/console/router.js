@@ -9,8 +9,11 @@
 export function readRoute() {
   const [path, search] = location.hash.replace(/^#\/?/, '').split(/\?(.*)/s);
   const [name, argument = ''] = path.split('/');
-  return { path, name, argument, query: Object.fromEntries(new URLSearchParams(search)) };
+  return { path, name, argument, query: Object.fromEntries([...new URLSearchParams(search)].filter(([, value]) => value)) };
 }
+
+/** @type {(query: Query) => boolean} */
+export const isCurrentQuery = query => JSON.stringify(query) === JSON.stringify(readRoute().query);
 
 /**
  * Omits the empty parameters.

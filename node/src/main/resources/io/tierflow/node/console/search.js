@@ -79,7 +79,10 @@ export function createSearchView() {
           instances.length > MAX_MATCH_COUNT && createNote('warn', `Only ${MAX_MATCH_COUNT} matches are shown`),
           endedCount > 0 && failures.length === 0 && createNote('muted', `${formatQuantity(endedCount, 'further instance')} just ended`),
           instances.length > 0 && createInstanceTable(instances.slice(0, MAX_MATCH_COUNT)),
-          instances.length + failures.length === 0 && createNote('muted', 'No instance has this key, correlation key or business id'),
+          instances.length + failures.length === 0 && createNote('muted', [
+            'No instance has this key, correlation key or business id',
+            index && ['. The index may lack one that began after ', createTime(index.completeUntil)],
+          ]),
           createMessageList(messages),
         ];
       });

@@ -5,6 +5,7 @@ import { getElementName } from './models.js';
 import { changeQuery, createHref } from './router.js';
 import {
   createCode, createHeading, createInstanceLink, createLink, createNote, createState, createTime, describeCoverage, formatDuration,
+  hasAdjacentPage,
 } from './widgets.js';
 
 /**
@@ -63,7 +64,7 @@ export async function loadTimeline({ items: [instance], index }, model, { elemen
     elementId ? none : searchNewest('operations', 'time', { processInstanceKey }),
     elementId ? none : searchNewest('process-instances', 'startDate', { parentProcessInstanceKey: processInstanceKey }),
   ]);
-  const hasOlder = elements.items.length === PAGE_SIZE && elements.page.totalItems > PAGE_SIZE;
+  const hasOlder = await hasAdjacentPage(elements, page => searchNewest('element-instances', 'startDate', { processInstanceKey, elementId }, page.after));
   const minTime = (hasOlder && elements.items.at(-1).startDate) || '';
   const maxTime = (after && elements.items[0]?.startDate) || 'z';
   /** @type {Entry[]} */

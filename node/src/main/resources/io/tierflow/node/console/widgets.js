@@ -105,6 +105,15 @@ export function describeCoverage(index, includesEnded) {
 }
 
 /**
+ * Returns whether items follow or precede those of `answer`. Neither a full page nor a cursor proves that.
+ * @type {(answer: Page, search: (page: object) => Promise<Page>, direction?: 'after' | 'before') => Promise<boolean>}
+ */
+export async function hasAdjacentPage({ items, page }, search, direction = 'after') {
+  const cursor = direction === 'after' ? page.endCursor : page.startCursor;
+  return !!cursor && page.totalItems > items.length && (await search({ limit: 1, [direction]: cursor })).items.length > 0;
+}
+
+/**
  * Reads the page that `query` names, and returns its items and the links to its neighbours.
  * @param {Query} query
  * @param {(page: object) => Promise<Page>} search
@@ -112,11 +121,12 @@ export function describeCoverage(index, includesEnded) {
 export async function fetchPage({ after, before }, search) {
   const answer = await search({ limit: PAGE_SIZE, after, before });
   const { startCursor, endCursor, totalItems } = answer.page;
-  const isFull = answer.items.length === PAGE_SIZE && totalItems > PAGE_SIZE;
+  const hasPrevious = before ? await hasAdjacentPage(answer, search, 'before') : after;
+  const hasNext = after ? await hasAdjacentPage(answer, search) : totalItems > answer.items.length;
   const pager = createElement('nav', { class: 'pager' },
     (after || before) && createLink(changeQuery({}), 'First page'),
-    startCursor && (after || (before && isFull)) && createLink(changeQuery({ before: startCursor }), 'Previous'),
-    endCursor && (before || isFull) && createLink(changeQuery({ after: endCursor }), 'Next'));
+    startCursor && hasPrevious && createLink(changeQuery({ before: startCursor }), 'Previous'),
+    endCursor && hasNext && createLink(changeQuery({ after: endCursor }), 'Next'));
   return { ...answer, pager };
 }
 
