@@ -37,7 +37,7 @@ Role names have the prefix `tierflow-`, because a realm's roles are shared by it
 | One line with the outcome | A node that dies after the commit leaves no trace of the change |
 | **A file per node, with a line before and after the call** | Chosen. A full queue refuses audited calls instead of dropping lines |
 
-The handler does not wait for the first line's write. That would need an asynchronous start of calls in both servers. So the log is evidence for operators, not a guarantee.
+At first the handler did not wait for the first line's write. [It now does](bugs/kill-drops-audit-records.md).
 
 ## The console
 
@@ -45,7 +45,7 @@ The login is the authorization code flow with PKCE, in about 80 lines. The conso
 
 ## Not built
 
-Reloading certificates and static tokens without a rolling restart; ending streams at their token's expiry; `tierflow status` for readers; renewing a token in the commands; tenants.
+Reloading certificates and static tokens without a rolling restart; `tierflow status` for readers; renewing a token in the commands; tenants.
 
 ## Tests
 

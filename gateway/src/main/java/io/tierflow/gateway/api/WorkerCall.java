@@ -53,6 +53,7 @@ public final class WorkerCall {
   private long startNanos;
   private long bufferedBytes;
   private boolean isResultStored;
+  private boolean isSuspended;
 
   /**
    * Relative to {@link #startNanos}. The core's loop writes it before it queues the jobs' reply.
@@ -105,6 +106,14 @@ public final class WorkerCall {
     if (isClientBlocked || sizeBytes >= MIN_REPORTED_BYTES) {
       bufferedBytes = sizeBytes;
       runWithHandle(open -> open.setBufferedBytes(sizeBytes));
+    }
+  }
+
+  /** See {@link JobHandle#setSuspended}. */
+  public void setSuspended(boolean suspends) {
+    if (suspends != isSuspended) {
+      isSuspended = suspends;
+      runWithHandle(open -> open.setSuspended(suspends));
     }
   }
 

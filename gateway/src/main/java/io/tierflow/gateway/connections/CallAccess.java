@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status OK, or the refusal
  * @param recorder null unless the call is allowed and audited
+ * @param token null unless the call is allowed, and its token can become invalid
  */
-public record CallAccess(Status status, @Nullable CallRecorder recorder) {
+public record CallAccess(
+    Status status, @Nullable CallRecorder recorder, @Nullable ExpiringToken token) {
   public static final CallAccess ALLOWED = new CallAccess(Status.OK, null);
+
+  public CallAccess(Status status, @Nullable CallRecorder recorder) {
+    this(status, recorder, null);
+  }
 }

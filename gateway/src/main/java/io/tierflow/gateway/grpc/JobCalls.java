@@ -158,7 +158,12 @@ final class JobCalls {
       template = Responses.createJobTemplate(request.getType(), request.getWorker());
       setUnrecoverableStream(!canReconnect);
       // Headers wait for the first job, so that a refusal can still be retried transparently.
-      worker = api.streamJobs(request, this);
+      WorkerCall stream = api.streamJobs(request, this);
+      worker = stream;
+      if (!canReconnect) {
+        // The worker's next poll or result has a new token, which resumes the stream.
+        call.setTokenListener(isValid -> stream.setSuspended(!isValid));
+      }
     }
 
     @Override

@@ -1,13 +1,19 @@
 package io.tierflow.gateway.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.Status;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.CallRecorder;
+import io.tierflow.gateway.connections.ExpiringToken;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +37,7 @@ public final class HttpCall {
   @Nullable HttpReply refusal;
 
   @Nullable CallRecorder recorder;
+  @Nullable ExpiringToken token;
   List<String> pathParameters = List.of();
   @Nullable Runnable disconnectListener;
   Consumer<Boolean> writeListener = _ -> {};
@@ -77,8 +84,9 @@ public final class HttpCall {
   }
 
   /** For an {@link HttpFilter}. */
-  public void setRecorder(@Nullable CallRecorder recorder) {
-    this.recorder = recorder;
+  public void setAccess(CallAccess access) {
+    recorder = access.recorder();
+    token = access.token();
   }
 
   void setBody(byte[] newBody) {
@@ -105,15 +113,47 @@ public final class HttpCall {
 
   /** Returns false once a response can no longer be written. */
   public boolean isConnected() {
-    return connection.isOpen();
+    return connection.isOpen() && !isAnswered.get();
   }
 
   /**
-   * Call on the I/O thread. The listener runs there if the client leaves before the response, which
-   * is then not needed.
+   * Call on the I/O thread. The listener runs there if the client leaves or its token becomes
+   * invalid before the response, which is then not needed.
    */
   public void setDisconnectListener(Runnable listener) {
     disconnectListener = listener;
+    scheduleTokenCheck();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The check stops once the call has ended.
+  private void scheduleTokenCheck() {
+    if (token != null) {
+      getExecutor()
+          .schedule(this::repeatTokenCheck, ExpiringToken.CHECK_INTERVAL_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void repeatTokenCheck() {
+    Runnable listener = disconnectListener;
+    if (listener == null || !isConnected()) {
+      return;
+    }
+    Status status = checkToken();
+    if (status.isOk()) {
+      scheduleTokenCheck();
+    } else {
+      disconnectListener = null;
+      respond(HttpReply.createAccessRefusal(status, path));
+      listener.run();
+    }
+  }
+
+  Status checkToken() {
+    return token == null ? Status.OK : token.checkValidity();
+  }
+
+  ScheduledExecutorService getExecutor() {
+    return connection.getExecutor();
   }
 
   /** Call on the I/O thread. The listener learns there whether the whole response was sent. */

@@ -28,6 +28,7 @@ import io.tierflow.gateway.connections.ClientConnection;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +82,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   boolean isOpen() {
     return channel.isActive();
+  }
+
+  ScheduledExecutorService getExecutor() {
+    return channel.eventLoop();
   }
 
   /** Returns whether an API client may still take this connection from its pool. Thread-safe. */

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
+import io.grpc.Status;
+import io.tierflow.gateway.connections.CallAccess;
 import java.util.Map;
 
 /** A complete response. */
@@ -29,5 +31,24 @@ public record HttpReply(int status, String contentType, byte[] body, Map<String,
             .put("instance", UrlEscapers.urlFragmentEscaper().escape(path));
     return new HttpReply(
         status, "application/problem+json", problem.toString().getBytes(UTF_8), Map.of());
+  }
+
+  /** Translates a status of a {@link CallAccess} other than OK. */
+  public static HttpReply createAccessRefusal(Status refusal, String path) {
+    HttpReply problem =
+        createProblem(
+            switch (refusal.getCode()) {
+              case UNAUTHENTICATED -> 401;
+              case PERMISSION_DENIED -> 403;
+              default -> 503;
+            },
+            refusal.getCode().name(),
+            String.valueOf(refusal.getDescription()),
+            path);
+    return new HttpReply(
+        problem.status(),
+        problem.contentType(),
+        problem.body(),
+        Map.of("www-authenticate", "Bearer"));
   }
 }

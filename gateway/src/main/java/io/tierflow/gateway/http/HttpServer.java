@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.grpc.Status;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -154,15 +155,40 @@ public final class HttpServer {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // It fails only if the server has stopped.
   void serveCall(HttpCall call) {
     call.isStarted = true;
+    HttpRoute route = call.refusal == null && isAccepting ? findRoute(call) : null;
+    if (route == null) {
+      refuseCall(call);
+    } else if (call.recorder == null) {
+      runHandler(call, route, Status.OK);
+    } else {
+      call.recorder
+          .recordRequest(null, call.estimateHeapBytes())
+          .thenAcceptAsync(status -> runHandler(call, route, status), call.getExecutor());
+    }
+  }
+
+  private void refuseCall(HttpCall call) {
+    call.releaseRequest();
+    if (call.refusal != null) {
+      call.respond(call.refusal);
+    } else if (isAccepting) {
+      call.respondWithProblem(404, "NOT_FOUND", "No endpoint has this method and path");
+    } else {
+      call.respondWithProblem(503, "UNAVAILABLE", "The node is shutting down");
+    }
+  }
+
+  private static void runHandler(HttpCall call, HttpRoute route, Status recordStatus) {
     try {
-      if (call.refusal != null) {
-        call.respond(call.refusal);
-      } else if (isAccepting) {
-        routeCall(call);
+      // The body can arrive long after the token was first checked.
+      Status status = recordStatus.isOk() ? call.checkToken() : recordStatus;
+      if (status.isOk()) {
+        route.handler().handleCall(call);
       } else {
-        call.respondWithProblem(503, "UNAVAILABLE", "The node is shutting down");
+        call.respond(HttpReply.createAccessRefusal(status, call.getPath()));
       }
     } catch (RuntimeException e) {
       LOG.error("An HTTP handler failed", e);
@@ -190,7 +216,8 @@ public final class HttpServer {
         && !LOOPBACK_HOST.matcher(host).matches();
   }
 
-  private void routeCall(HttpCall call) {
+  /** Also sets the call's path parameters. */
+  private @Nullable HttpRoute findRoute(HttpCall call) {
     // Load balancers probe with these methods, and need the status that GET has.
     String method =
         call.getMethod().equals("HEAD") || call.getMethod().equals("OPTIONS")
@@ -204,13 +231,9 @@ public final class HttpServer {
       if (matcher.matches()) {
         call.pathParameters =
             IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList();
-        if (call.recorder != null) {
-          call.recorder.recordRequest(null);
-        }
-        candidate.route().handler().handleCall(call);
-        return;
+        return candidate.route();
       }
     }
-    call.respondWithProblem(404, "NOT_FOUND", "No endpoint has this method and path");
+    return null;
   }
 }

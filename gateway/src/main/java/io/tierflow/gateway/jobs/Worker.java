@@ -16,6 +16,7 @@ abstract class Worker implements JobHandle {
   long takenJobsExpiryNanos;
 
   private boolean isClosed;
+  private boolean isSuspended;
   private long bufferedBytes;
 
   Worker(Subscription subscription, JobReceiver receiver, boolean isStreaming) {
@@ -72,7 +73,10 @@ abstract class Worker implements JobHandle {
   abstract void shutDown();
 
   final int getCapacity() {
-    return isClosed || bufferedBytes > 0 || subscription.broker.writeBudget.isFull(account)
+    return isClosed
+            || isSuspended
+            || bufferedBytes > 0
+            || subscription.broker.writeBudget.isFull(account)
         ? 0
         : getFreeCapacity();
   }
@@ -87,6 +91,12 @@ abstract class Worker implements JobHandle {
       isClosed = true;
       subscription.removeWorker(this);
     }
+  }
+
+  @Override
+  public final void setSuspended(boolean suspends) {
+    isSuspended = suspends;
+    subscription.updateCapacity(this);
   }
 
   @Override

@@ -203,9 +203,10 @@ class KeycloakTest {
     assertThat(runResize("worker").errorOutput()).contains("PERMISSION_DENIED");
     assertThat(runResize("automation").exitCode()).isZero();
 
-    List<JsonNode> records = waitForRecords(startTime, 2);
-    assertThat(records.getFirst().get("name").asText()).isEqualTo("service-account-automation");
-    assertThat(records.getFirst().at("/parameters/resize/partitionCount").asInt()).isEqualTo(2);
+    List<JsonNode> records = waitForRecords(startTime, 3);
+    assertThat(records.getFirst().toString()).contains("denial", "service-account-worker");
+    assertThat(records.get(1).get("name").asText()).isEqualTo("service-account-automation");
+    assertThat(records.get(1).at("/parameters/resize/partitionCount").asInt()).isEqualTo(2);
     assertThat(records.getLast().get("status").asText()).isEqualTo("OK");
   }
 

@@ -6,13 +6,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.Status;
 import io.tierflow.gateway.connections.CallAccess;
+import io.tierflow.gateway.connections.ExpiringToken;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.node.security.Authentication.Refusal;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,6 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
   private static final Refusal UNKNOWN_TOKEN =
       Refusal.createUnauthenticated(
           "The header 'Authorization: Bearer TOKEN' is missing, or its token is unknown");
-  private static final Status AUDIT_LOG_FULL =
-      Status.UNAVAILABLE.withDescription(
-          "This node cannot write its audit log. Use another node, and see this one's log");
 
   private final Tokens tokens;
   private final @Nullable JwtVerifier jwtVerifier;
@@ -53,7 +50,7 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
                   .put("name", "")
                   .put("mayChangeInstances", control == null);
           if (control != null
-              && control.authenticateCaller(call.getHeader("authorization"))
+              && control.authenticateCaller(findToken(call.getHeader("authorization")))
                   instanceof Identity identity) {
             view.put("name", Objects.requireNonNullElse(identity.name(), identity.subject()))
                 .put("mayChangeInstances", Permission.CHANGE_INSTANCES.isGrantedTo(identity));
@@ -65,7 +62,8 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
   @Override
   public @Nullable HttpReply checkRequest(HttpCall call) {
     // Only once: a second check could accept a call whose body the first has had discarded.
-    Authentication caller = authenticateCaller(call.getHeader("authorization"));
+    String token = findToken(call.getHeader("authorization"));
+    Authentication caller = authenticateCaller(token);
     if (!(caller instanceof Identity identity) || identity.roles().isEmpty()) {
       call.markAnonymous();
     }
@@ -73,60 +71,63 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
         checkPermission(
             Permission.findForHttp(call.getMethod(), call.getPath()),
             call.getMethod() + " " + call.getPath(),
+            token,
             caller);
-    call.setRecorder(access.recorder());
-    Status status = access.status();
-    if (status.isOk()) {
-      return null;
-    }
-    HttpReply problem =
-        HttpReply.createProblem(
-            switch (status.getCode()) {
-              case UNAUTHENTICATED -> 401;
-              case PERMISSION_DENIED -> 403;
-              default -> 503;
-            },
-            status.getCode().name(),
-            String.valueOf(status.getDescription()),
-            call.getPath());
-    return new HttpReply(
-        problem.status(),
-        problem.contentType(),
-        problem.body(),
-        Map.of("www-authenticate", "Bearer"));
+    call.setAccess(access);
+    return access.status().isOk()
+        ? null
+        : HttpReply.createAccessRefusal(access.status(), call.getPath());
   }
 
   @Override
   public CallAccess checkCall(String methodName, @Nullable String authorization) {
+    String token = findToken(authorization);
     return checkPermission(
-        Permission.findForGrpc(methodName), methodName, authenticateCaller(authorization));
+        Permission.findForGrpc(methodName), methodName, token, authenticateCaller(token));
   }
 
   private CallAccess checkPermission(
-      Permission permission, String operation, Authentication caller) {
+      Permission permission, String operation, @Nullable String token, Authentication caller) {
     if (permission == Permission.OPEN) {
       return CallAccess.ALLOWED;
     }
     return switch (caller) {
       case Refusal(Status status) -> new CallAccess(status, null);
-      case Identity identity when auditLog != null && permission.isAudited() ->
-          checkAuditedCall(auditLog, permission, operation, identity);
-      case Identity identity ->
-          permission.isGrantedTo(identity) ? CallAccess.ALLOWED : denyCall(permission, identity);
+      case Identity identity when permission.isGrantedTo(identity) ->
+          allowCall(permission, operation, token, identity);
+      case Identity identity -> {
+        if (auditLog != null && permission.isDenialAudited()) {
+          if (auditLog.isFull()) {
+            yield new CallAccess(AuditedCall.LOG_UNAVAILABLE, null);
+          }
+          new AuditedCall(auditLog, identity, operation).recordDenial();
+        }
+        yield denyCall(permission, identity);
+      }
     };
   }
 
-  private static CallAccess checkAuditedCall(
-      AuditLog log, Permission permission, String operation, Identity identity) {
-    if (log.isFull()) {
-      return new CallAccess(AUDIT_LOG_FULL, null);
+  private CallAccess allowCall(
+      Permission permission, String operation, @Nullable String token, Identity identity) {
+    AuditedCall recorder = null;
+    if (auditLog != null && permission.isAudited()) {
+      if (auditLog.isFull()) {
+        return new CallAccess(AuditedCall.LOG_UNAVAILABLE, null);
+      }
+      recorder = new AuditedCall(auditLog, identity, operation);
     }
-    AuditedCall call = new AuditedCall(log, identity, operation);
-    if (permission.isGrantedTo(identity)) {
-      return new CallAccess(Status.OK, call);
+    if (jwtVerifier == null || token == null || tokens.hasIdentity(identity)) {
+      return recorder == null ? CallAccess.ALLOWED : new CallAccess(Status.OK, recorder);
     }
-    call.recordDenial();
-    return denyCall(permission, identity);
+    return new CallAccess(
+        Status.OK,
+        recorder,
+        new ExpiringToken(
+            identity,
+            () ->
+                jwtVerifier.verifyToken(token) instanceof Refusal(Status status)
+                    ? status
+                    : Status.OK));
   }
 
   private static CallAccess denyCall(Permission permission, Identity identity) {
@@ -145,12 +146,16 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
     return roles.stream().sorted().map(Role::getLabel).collect(joining(conjunction));
   }
 
-  private Authentication authenticateCaller(@Nullable String authorization) {
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+  private static @Nullable String findToken(@Nullable String authorization) {
+    return authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        ? authorization.substring(SCHEME.length())
+        : null;
+  }
+
+  private Authentication authenticateCaller(@Nullable String token) {
+    if (token == null) {
       return UNKNOWN_TOKEN;
     }
-    String token = authorization.substring(SCHEME.length());
     Identity identity = tokens.findIdentity(token);
     if (identity != null) {
       return identity;

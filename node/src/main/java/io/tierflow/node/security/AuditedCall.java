@@ -9,21 +9,28 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import io.grpc.Status;
 import io.tierflow.gateway.connections.CallRecorder;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import java.time.Instant;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one record before a call runs, and one with its outcome. The first remains if the node
- * fails after the change has committed. No record contains variables or files.
+ * Writes one record before a call runs, and one with its outcome. The call waits for the first, so
+ * no failure of the node leaves a change without a record. No record contains variables or files.
  */
 final class AuditedCall implements CallRecorder {
+  static final Status LOG_UNAVAILABLE =
+      Status.UNAVAILABLE.withDescription(
+          "This node cannot write its audit log, so the call was not applied. Use another node, and"
+              + " see this one's log");
+
   private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer().omittingInsignificantWhitespace();
   private static final String GRPC_DEPLOYMENT_PREFIX = "gateway_protocol.Gateway/Deploy";
@@ -53,17 +60,18 @@ final class AuditedCall implements CallRecorder {
   }
 
   @Override
-  public void recordRequest(@Nullable Message request) {
+  public CompletableFuture<Status> recordRequest(@Nullable Message request, long requestBytes) {
     // Commands poll with this request, which changes nothing.
     if (request instanceof ControlRequest control && control.hasGetStatus()) {
-      return;
+      return CompletableFuture.completedFuture(Status.OK);
     }
     ObjectNode record = createRecord("request");
     if (request != null) {
       record.putRawValue("parameters", formatMessage(request));
     }
     isPending = true;
-    log.appendRecord(record);
+    return log.appendAndSync(record, requestBytes)
+        .thenApply(isSynced -> isSynced ? Status.OK : LOG_UNAVAILABLE);
   }
 
   @Override

@@ -6,12 +6,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -26,6 +25,7 @@ import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -105,27 +105,60 @@ final class JwtVerifier {
       throws ParseException, BadJOSEException, JOSEException {
     SignedJWT jwt = SignedJWT.parse(token);
     // Before the signature, so that a foreign or expired token causes no fetch.
-    claimsVerifier.verify(jwt.getJWTClaimsSet(), null);
+    JWTClaimsSet claims = jwt.getJWTClaimsSet();
+    claimsVerifier.verify(claims, null);
+    JWSHeader header = jwt.getHeader();
+    JsonNode claimTree = MAPPER.valueToTree(claims.toJSONObject());
+    checkTokenType(header, claimTree);
     JWSVerificationKeySelector<SecurityContext> selector =
         new JWSVerificationKeySelector<>(ALGORITHMS, new ImmutableJWKSet<>(snapshot.keys()));
-    if (selector.isAllowed(jwt.getHeader().getAlgorithm())
-        && selector.selectJWSKeys(jwt.getHeader(), null).isEmpty()
-        && providerKeys.requestKey(snapshot, Objects.toString(jwt.getHeader().getKeyID()))) {
-      return KEY_PENDING;
-    }
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSTypeVerifier((_, _) -> {});
     processor.setJWSKeySelector(selector);
     processor.setJWTClaimsSetVerifier(claimsVerifier);
-    JWTClaimsSet claims = processor.process(jwt, null);
-    JsonNode claimTree = MAPPER.valueToTree(claims.toJSONObject());
+    try {
+      processor.process(jwt, null);
+    } catch (BadJOSEException failure) {
+      // Without a key id, only the signature can show that the token is of a new key.
+      boolean mayLackKey =
+          selector.isAllowed(header.getAlgorithm())
+              && (header.getKeyID() == null || selector.selectJWSKeys(header, null).isEmpty());
+      String keyName = Objects.toString(header.getKeyID(), jwt.getSignature().toString());
+      if (mayLackKey && providerKeys.requestKey(snapshot, keyName)) {
+        return KEY_PENDING;
+      }
+      throw failure;
+    }
     Identity identity =
         new Identity(claims.getSubject(), findName(claimTree), findRoles(claimTree));
     verificationByToken.put(
         token, new Verification(identity, claims.getExpirationTime().toInstant(), snapshot.keys()));
     return identity;
+  }
+
+  /**
+   * Most providers give both kinds of token the header type JWT, so only the claims tell an ID
+   * token from an access token. Some copy the claims of a login into an access token too.
+   */
+  private static void checkTokenType(JWSHeader header, JsonNode claims) throws BadJOSEException {
+    // RFC 7515, section 4.1.9: the type is a media type, whose prefix is optional.
+    String type =
+        Objects.toString(header.getType(), "jwt")
+            .toLowerCase(Locale.ROOT)
+            .replaceFirst("^application/", "");
+    if (type.equals("at+jwt")) {
+      return;
+    }
+    if (!type.equals("jwt")) {
+      throw new BadJOSEException("Its header typ must be JWT or at+jwt");
+    }
+    String use = claims.path(claims.has("token_use") ? "token_use" : "typ").asText();
+    boolean hasAccessClaim =
+        use.equalsIgnoreCase("bearer") || Stream.of("scope", "scp").anyMatch(claims::has);
+    boolean hasLoginClaim = Stream.of("nonce", "at_hash", "c_hash").anyMatch(claims::has);
+    if (use.equalsIgnoreCase("id") || (hasLoginClaim && !hasAccessClaim)) {
+      throw new BadJOSEException("It is an ID token; send an access token");
+    }
   }
 
   private static @Nullable String findName(JsonNode claims) {

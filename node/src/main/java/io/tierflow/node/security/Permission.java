@@ -106,4 +106,9 @@ enum Permission {
   boolean isAudited() {
     return this == CHANGE_INSTANCES || this == CHANGE_CLUSTER;
   }
+
+  /** An operator command begins with a read of the cluster, and ends if that is denied. */
+  boolean isDenialAudited() {
+    return isAudited() || this == READ_CLUSTER;
+  }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import com.google.common.cache.CacheBuilder;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -16,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentMap;
@@ -50,9 +53,16 @@ final class ProviderKeys implements AutoCloseable {
   private final Semaphore fetchRequests = new Semaphore(0);
   private final AtomicLong startedFetchCount = new AtomicLong();
 
-  /** For each key id that was missing, the first fetch that starts after its first use. */
+  /**
+   * For each key that was missing recently, the first fetch that starts after its first use. While
+   * there is any, fetches are as frequent as permitted, since a provider can publish a key late.
+   */
   private final ConcurrentMap<String, Long> fetchNumberByMissingId =
-      CacheBuilder.newBuilder().maximumSize(MAX_MISSING_KEY_COUNT).<String, Long>build().asMap();
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_MISSING_KEY_COUNT)
+          .expireAfterAccess(MAX_FETCH_INTERVAL)
+          .<String, Long>build()
+          .asMap();
 
   private volatile Snapshot snapshot = new Snapshot(new JWKSet(), 0);
   private volatile boolean hasFailed;
@@ -107,7 +117,10 @@ final class ProviderKeys implements AutoCloseable {
         fetchRequests.drainPermits();
         updateKeys(file);
         Thread.sleep(MIN_FETCH_INTERVAL);
-        var _ = fetchRequests.tryAcquire(MAX_FETCH_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+        // Unlike isEmpty, the iterator omits expired entries.
+        if (!fetchNumberByMissingId.keySet().iterator().hasNext()) {
+          var _ = fetchRequests.tryAcquire(MAX_FETCH_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -146,8 +159,25 @@ final class ProviderKeys implements AutoCloseable {
     if (!issuer.equals(discovery.get("issuer"))) {
       throw new IOException("oidc-issuer must be its own name, " + discovery.get("issuer"));
     }
-    return JWKSet.parse(fetchDocument(Objects.toString(discovery.get("jwks_uri"))))
-        .toPublicJWKSet();
+    return parseSupportedKeys(fetchDocument(Objects.toString(discovery.get("jwks_uri"))));
+  }
+
+  /** RFC 7517, section 5: a key that cannot be parsed must not hide the withdrawal of another. */
+  private static JWKSet parseSupportedKeys(String document) throws ParseException {
+    Map<String, Object>[] entries =
+        JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(document), "keys");
+    if (entries == null) {
+      throw new ParseException("The document at jwks_uri has no array 'keys'", 0);
+    }
+    List<JWK> keys = new ArrayList<>();
+    for (Map<String, Object> entry : entries) {
+      try {
+        keys.add(JWK.parse(entry));
+      } catch (ParseException | RuntimeException failure) {
+        LOG.debug("A key of the provider is not supported", failure);
+      }
+    }
+    return new JWKSet(keys).toPublicJWKSet();
   }
 
   private String fetchDocument(String url) throws IOException {

@@ -68,6 +68,10 @@ final class Tokens {
     return identity;
   }
 
+  boolean hasIdentity(Identity identity) {
+    return grants.stream().anyMatch(grant -> grant.identity().equals(identity));
+  }
+
   private static Identity createIdentity(String token, Role role) {
     String digest = Hashing.sha256().hashString(token, ISO_8859_1).toString();
     return new Identity(

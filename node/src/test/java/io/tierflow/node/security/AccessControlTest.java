@@ -17,9 +17,11 @@ import io.tierflow.protocol.schema.BatchDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -113,11 +115,15 @@ class AccessControlTest {
                       .setName("a\n".repeat(1 << 19))
                       .setContent(ByteString.copyFromUtf8("secret")))
               .build();
+      List<CompletableFuture<Status>> results = new ArrayList<>();
       for (; checkCall(access, DEPLOYMENT, Role.CLIENT).status().isOk(); callCount++) {
         CallRecorder recorder = checkCall(access, DEPLOYMENT, Role.CLIENT).recorder();
-        Objects.requireNonNull(recorder).recordRequest(request);
+        results.add(Objects.requireNonNull(recorder).recordRequest(request, 0));
       }
 
+      assertThat(results)
+          .map(result -> result.get().getCode())
+          .containsOnly(Status.Code.UNAVAILABLE);
       assertThat(checkCall(access, DEPLOYMENT, Role.CLIENT).status().getCode())
           .isEqualTo(Status.Code.UNAVAILABLE);
       assertThat(checkCall(access, "gateway_protocol.Gateway/CompleteJob", Role.CLIENT))
@@ -147,10 +153,39 @@ class AccessControlTest {
       assertThat(checkCall(access, method, Role.READER).status().getCode())
           .isEqualTo(Status.Code.PERMISSION_DENIED);
       Objects.requireNonNull(checkCall(access, method, Role.CLIENT).recorder())
-          .recordRequest(definition.build());
+          .recordRequest(definition.build(), 0)
+          .get();
     }
 
     assertThat(Files.readString(file)).contains("denial", "shipment").doesNotContain("secret");
+  }
+
+  @Test
+  void callMayStartOnceItsRecordFollowsThePartialLineOfAnEarlierProcess() throws Exception {
+    Path file = Files.writeString(directory.resolve("audit.jsonl"), "{\"time\":");
+    try (AuditLog log = new AuditLog(file)) {
+      AccessControl access = new AccessControl(new Tokens(directory), null, log);
+      CallRecorder recorder = checkCall(access, DEPLOYMENT, Role.CLIENT).recorder();
+
+      assertThat(Objects.requireNonNull(recorder).recordRequest(null, 1).get())
+          .isEqualTo(Status.OK);
+      assertThat(Files.readAllLines(file)).hasSize(2).last().asString().contains("request");
+    }
+  }
+
+  @Test
+  void deniedFirstCallOfAnOperatorCommandIsAudited() throws Exception {
+    String method = "tierflow.v1.Admin/GetClusterView";
+    Path file = directory.resolve("audit.jsonl");
+    try (AuditLog log = new AuditLog(file)) {
+      AccessControl access = new AccessControl(new Tokens(directory), null, log);
+
+      assertThat(checkCall(access, method, Role.OPERATOR)).isEqualTo(CallAccess.ALLOWED);
+      assertThat(checkCall(access, method, Role.READER).status().getCode())
+          .isEqualTo(Status.Code.PERMISSION_DENIED);
+    }
+
+    assertThat(Files.readAllLines(file)).singleElement().asString().contains("denial", "reader");
   }
 
   private static CallAccess checkCall(AccessControl access, String methodName, Role role) {

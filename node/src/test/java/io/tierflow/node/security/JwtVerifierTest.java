@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonPointer;
+import com.google.common.base.Splitter;
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -19,6 +21,8 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.grpc.Status;
+import io.tierflow.gateway.connections.CallAccess;
+import io.tierflow.gateway.connections.ExpiringToken;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -35,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Against a provider on loopback that serves only its discovery document and its keys. */
 @Timeout(60)
@@ -45,6 +52,7 @@ class JwtVerifierTest {
   @TempDir Path directory;
   private final AtomicInteger fetchCount = new AtomicInteger();
   private volatile JWKSet publishedKeys;
+  private volatile String otherKeysJson = "";
   private HttpServer provider;
   private String issuer;
   private ECKey key;
@@ -64,7 +72,7 @@ class JwtVerifierTest {
         "/keys",
         exchange -> {
           fetchCount.incrementAndGet();
-          sendText(exchange, publishedKeys.toString());
+          sendText(exchange, publishedKeys.toString().replace("[", "[" + otherKeysJson));
         });
     provider.start();
     startVerifier(issuer);
@@ -135,6 +143,84 @@ class JwtVerifierTest {
 
     assertThat(waitForDecision(signToken(newKey, createClaims()))).isEqualTo(Status.Code.OK);
     assertThat(waitForDecision(oldToken)).isEqualTo(Status.Code.UNAUTHENTICATED);
+  }
+
+  @Test
+  @Timeout(30)
+  void keyThatIsPublishedAfterItsFirstTokenIsFetchedSoon() throws Exception {
+    ECKey newKey = generateKey("second");
+    String token = signToken(newKey, createClaims());
+    assertThat(waitForDecision(token)).isEqualTo(Status.Code.UNAUTHENTICATED);
+
+    publishedKeys = new JWKSet(newKey);
+
+    waitUntil(() -> providerKeys.getSnapshot().keys().getKeyByKeyId("second") != null);
+    assertThat(getStatus(token)).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  void keyWithoutAnIdCanBeReplacedRepeatedly() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      ECKey newKey = new ECKeyGenerator(Curve.P_256).generate();
+      publishedKeys = new JWKSet(newKey);
+
+      assertThat(waitForDecision(signToken(newKey, createClaims()))).isEqualTo(Status.Code.OK);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void unsupportedKeyHidesNoOtherKey() throws Exception {
+    ECKey newKey = generateKey("second");
+    otherKeysJson = "{\"kty\": \"EC\", \"crv\": \"BP-256\", \"x\": \"AA\", \"y\": \"AA\"},";
+    publishedKeys = new JWKSet(newKey);
+
+    assertThat(waitForDecision(signToken(newKey, createClaims()))).isEqualTo(Status.Code.OK);
+    assertThat(waitForDecision(signToken(key, createClaims())))
+        .isEqualTo(Status.Code.UNAUTHENTICATED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "JWT, typ=ID scope=openid, UNAUTHENTICATED",
+    "JWT, token_use=id, UNAUTHENTICATED",
+    "JWT, at_hash=a, UNAUTHENTICATED",
+    "JWT, nonce=a, UNAUTHENTICATED",
+    "logout+jwt, sid=a, UNAUTHENTICATED",
+    "JWT, typ=Bearer nonce=a, OK",
+    "JWT, scp=a nonce=a, OK",
+    "at+jwt, nonce=a, OK",
+    "application/at+JWT, sid=a, OK",
+    "application/jwt, sid=a, OK"
+  })
+  void acceptsOnlyAccessTokens(String type, String addedClaims, Status.Code expected)
+      throws Exception {
+    JWTClaimsSet.Builder claims = createClaims();
+    Splitter.on(' ').withKeyValueSeparator('=').split(addedClaims).forEach(claims::claim);
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.ES256).type(new JOSEObjectType(type)).build(),
+            claims.build());
+    token.sign(new ECDSASigner(key));
+
+    assertThat(getStatus(token.serialize())).isEqualTo(expected);
+  }
+
+  @Test
+  void openCallLearnsOfItsTokensExpiry() throws Exception {
+    for (Role role : Role.values()) {
+      Files.writeString(directory.resolve(role.getTokenFileName()), role + "-0123456789".repeat(2));
+    }
+    String token = signToken(key, createClaims().claim("roles", "tierflow-client"));
+    CallAccess access =
+        new AccessControl(new Tokens(directory), verifier, null)
+            .checkCall("tierflow.v1.Feed/PublishMessages", "Bearer " + token);
+    ExpiringToken callToken = Objects.requireNonNull(access.token());
+    assertThat(callToken.checkValidity()).isEqualTo(Status.OK);
+
+    now = START.plusSeconds(306);
+
+    assertThat(callToken.checkValidity().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
   }
 
   @Test

@@ -50,6 +50,7 @@ final class CallDispatcher extends Http2FrameAdapter {
   final CallShedder shedder;
 
   private final Http2Connection.PropertyKey callKey;
+  private final TokenChecker tokenChecker = new TokenChecker();
 
   /** The calls that the current read has started. Most also end their request in it. */
   private final List<GrpcCall<?, ?>> newCalls = new ArrayList<>(0);
@@ -103,6 +104,9 @@ final class CallDispatcher extends Http2FrameAdapter {
     }
     GrpcCall<?, ?> call = new GrpcCall<>(this, stream, method, headers, access.recorder());
     stream.setProperty(callKey, call);
+    if (access.token() != null) {
+      tokenChecker.addCall(call, access.token());
+    }
     if (!method.isHealthCheck()) {
       client.markAuthenticated();
     }
@@ -204,6 +208,7 @@ final class CallDispatcher extends Http2FrameAdapter {
   private void releaseCall(Http2Stream stream) {
     GrpcCall<?, ?> call = stream.removeProperty(callKey);
     if (call != null) {
+      tokenChecker.removeCall(call);
       tryReserveBytes(call, -call.chargedBytes);
       call.finishCall(false);
     }

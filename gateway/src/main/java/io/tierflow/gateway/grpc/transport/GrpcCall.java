@@ -45,6 +45,7 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
   private final CallDispatcher dispatcher;
   private final Http2Headers headers;
   private @Nullable Listener<Q> listener;
+  private @Nullable Consumer<Boolean> tokenListener;
   private @Nullable Future<?> deadlineTask;
   private BufferBudget.@Nullable Transfer response;
   private @Nullable Status status;
@@ -98,6 +99,14 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
    */
   public void setRefusalListener(Consumer<Status> refusalListener) {
     reader.refusalListener = refusalListener;
+  }
+
+  /**
+   * Keeps a stream open while its token is invalid. {@code tokenListener} gets the result of each
+   * check, and the handler must produce no further response after false.
+   */
+  public void setTokenListener(Consumer<Boolean> tokenListener) {
+    this.tokenListener = tokenListener;
   }
 
   @Override
@@ -200,6 +209,33 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
     }
   }
 
+  /**
+   * A unary call whose handler has started may have been applied. A refusal would make its client
+   * repeat it, so it gets its answer.
+   */
+  void applyTokenStatus(Status tokenStatus) {
+    if (!isOpen() || (isStarted && method.isUnary())) {
+      return;
+    }
+    if (tokenListener != null) {
+      tokenListener.accept(tokenStatus.isOk());
+    } else if (!tokenStatus.isOk()) {
+      endCall(tokenStatus);
+    }
+  }
+
+  private void endCall(Status cause) {
+    if (!isStarted || reader.refusalListener != null) {
+      reader.refuseInput(cause);
+    } else if (isBlocked) {
+      // The handler's budget no longer counts the unsent responses, so they must be dropped.
+      cancelCall();
+    } else {
+      close(cause);
+      finishCall(false);
+    }
+  }
+
   void cancelCall() {
     dispatcher.connection.resetStream(stream.id(), Http2Error.CANCEL);
     finishCall(false);
@@ -238,7 +274,7 @@ public final class GrpcCall<Q, R> extends ServerCall<Q, R> implements ChannelFut
     }
   }
 
-  private boolean isOpen() {
+  boolean isOpen() {
     return status == null && !isFinished && !stream.isResetSent();
   }
 

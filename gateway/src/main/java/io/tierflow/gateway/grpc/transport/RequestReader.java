@@ -11,6 +11,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.tierflow.gateway.connections.BufferBudget;
+import io.tierflow.gateway.connections.CallRecorder;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -127,14 +128,35 @@ final class RequestReader<Q> {
       Q request = parseRequest(input);
       if (request != null) {
         discardInput();
-        if (call.recorder != null) {
-          call.recorder.recordRequest((Message) request);
+        if (call.recorder == null) {
+          deliverSingleRequest(request);
+        } else {
+          deliverAfterRecord(call.recorder, request);
         }
-        call.startHandler();
-        call.notifyListener(listener -> listener.onMessage(request));
-        call.notifyListener(ServerCall.Listener::onHalfClose);
       }
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It fails only if the server has stopped.
+  private void deliverAfterRecord(CallRecorder recorder, Q request) {
+    Message message = (Message) request;
+    recorder
+        .recordRequest(message, message.getSerializedSize())
+        .thenAcceptAsync(
+            status -> {
+              if (!status.isOk()) {
+                call.close(status);
+              } else if (call.isOpen()) {
+                deliverSingleRequest(request);
+              }
+            },
+            call.getExecutor());
+  }
+
+  private void deliverSingleRequest(Q request) {
+    call.startHandler();
+    call.notifyListener(listener -> listener.onMessage(request));
+    call.notifyListener(ServerCall.Listener::onHalfClose);
   }
 
   /** Returns null if the node has the capacity for {@code data}, a part of a single request. */
@@ -244,7 +266,7 @@ final class RequestReader<Q> {
         UnpooledByteBufAllocator.DEFAULT, content.readableBytes(), Integer.MAX_VALUE);
   }
 
-  private void refuseInput(Status status) {
+  void refuseInput(Status status) {
     discardInput();
     if (refusalListener == null) {
       call.close(status);
