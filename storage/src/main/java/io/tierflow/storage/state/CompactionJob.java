@@ -9,6 +9,7 @@ import io.tierflow.storage.state.table.TableMerger;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -71,11 +72,29 @@ record CompactionJob(
           compressesBlocks || compaction.outputLevel() == 0
               ? null
               : tryMerge(merger, names, oldestSnapshotSequence);
-      try (var _ = CompactionService.offerResult(names, result, merger::deleteOutputs)) {
+      try (FileChannel directory = FileChannel.open(database.directory());
+          var _ =
+              CompactionService.offerResult(
+                  names, result, merger::deleteOutputs, () -> syncRenames(directory))) {
         database
             .db()
             .compactFiles(options, handle, List.copyOf(names), compaction.outputLevel(), 0, null);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  /**
+   * RocksDB syncs the directory on every file system except btrfs, where a power loss would then
+   * undo the renames and keep the manifest. A failure there makes the file system read-only, so the
+   * manifest's write fails too.
+   */
+  private void syncRenames(FileChannel directory) {
+    try {
+      directory.force(true);
+    } catch (IOException e) {
+      LOG.error("Cannot sync {}", database.directory(), e);
     }
   }
 

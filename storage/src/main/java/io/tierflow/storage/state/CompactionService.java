@@ -50,17 +50,25 @@ final class CompactionService {
           "onSchedule", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG));
   private static final MemorySegment ON_WAIT =
       createCallback("onWait", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, ADDRESS));
+  private static final MemorySegment ON_INSTALLATION =
+      createCallback("onInstallation", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_INT));
 
   /** Applies to the compactions of its thread until it is closed. */
   static final class Offer implements AutoCloseable {
     private final Set<String> encodedInputNames;
     private final byte @Nullable [] message;
     private final Runnable onDeclined;
+    private final Runnable onRenamed;
 
-    private Offer(Set<String> encodedInputNames, byte @Nullable [] message, Runnable onDeclined) {
+    private Offer(
+        Set<String> encodedInputNames,
+        byte @Nullable [] message,
+        Runnable onDeclined,
+        Runnable onRenamed) {
       this.encodedInputNames = encodedInputNames;
       this.message = message;
       this.onDeclined = onDeclined;
+      this.onRenamed = onRenamed;
     }
 
     @Override
@@ -78,7 +86,7 @@ final class CompactionService {
             "rocksdb_compactionservice_create",
             FunctionDescriptor.of(
                 ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS),
-            List.of(NULL, NULL, ON_SCHEDULE, NAME, ON_WAIT, NULL, NULL));
+            List.of(NULL, NULL, ON_SCHEDULE, NAME, ON_WAIT, NULL, ON_INSTALLATION));
     try (Options options = new Options()) {
       // The C API's options are a struct whose only member is what this handle points to.
       callFunction(
@@ -92,15 +100,20 @@ final class CompactionService {
   /**
    * RocksDB takes {@code result} if it compacts exactly the files {@code inputNames}. It may add
    * files that overlap them. Before it merges by itself, {@code onDeclined} runs, and must not
-   * throw.
+   * throw. If it takes {@code result}, {@code onRenamed} runs after the outputs have their final
+   * names and before the manifest lists them, and must not throw either.
    */
   static Offer offerResult(
-      Set<String> inputNames, TableMerger.@Nullable Result result, Runnable onDeclined) {
+      Set<String> inputNames,
+      TableMerger.@Nullable Result result,
+      Runnable onDeclined,
+      Runnable onRenamed) {
     Offer offer =
         new Offer(
             inputNames.stream().map(CompactionService::encodeText).collect(toSet()),
             result == null ? null : encodeResult(result).getBytes(US_ASCII),
-            onDeclined);
+            onDeclined,
+            onRenamed);
     OFFERS.set(offer);
     return offer;
   }
@@ -139,6 +152,13 @@ final class CompactionService {
     result.reinterpret(Long.BYTES).set(ADDRESS, 0, copy.copyFrom(MemorySegment.ofArray(message)));
     resultBytes.reinterpret(Long.BYTES).set(JAVA_LONG, 0, message.length);
     return SUCCESS;
+  }
+
+  @SuppressWarnings({"UnusedMethod", "UnusedVariable"}) // RocksDB calls it.
+  private static void onInstallation(MemorySegment state, MemorySegment jobId, int status) {
+    if (status == SUCCESS) {
+      requireNonNull(OFFERS.get()).onRenamed.run();
+    }
   }
 
   private static String encodeResult(TableMerger.Result result) {

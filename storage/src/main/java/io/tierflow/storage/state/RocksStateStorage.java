@@ -7,6 +7,7 @@ import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.runtime.StoreImport;
 import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.disk.PageCache;
 import io.tierflow.storage.disk.VerificationTask;
 import io.tierflow.storage.state.DatabaseOpener.OpenedDatabase;
@@ -268,6 +269,8 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
                 name,
                 tables.createColumnFamily(
                     database.db(), name.createDescriptor(options), options.ingestion));
+        // An import does not sync the directory into which it links the tables.
+        new DiskFileStore(database.directory()).syncDirectory();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

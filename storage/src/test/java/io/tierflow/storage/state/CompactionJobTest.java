@@ -35,6 +35,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,28 @@ class CompactionJobTest {
       writeRun(3);
       assertThat(newer.get(createKey(7))).isEqualTo(createValue(7, 2, 100));
     }
+  }
+
+  /** RocksDB writes the manifest within compactFiles, and syncs no directory on btrfs. */
+  @Test
+  void renamedAndImportedTablesAreSynced(@TempDir Path recordingDirectory) throws IOException {
+    writeRun(0);
+    writeRun(1);
+    Path file = recordingDirectory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold().withStackTrace();
+      recording.start();
+      mergeNewestRuns(LAST_LEVEL);
+      StoreFixture.stageCopy(store, storage, 2).close();
+      recording.dump(file);
+    }
+
+    assertThat(
+            RecordingFile.readAllEvents(file).stream()
+                .filter(event -> directory.toString().equals(event.getString("path")))
+                .flatMap(event -> event.getStackTrace().getFrames().stream())
+                .map(frame -> frame.getMethod().getName()))
+        .contains("onInstallation", "createStaging");
   }
 
   @Test
