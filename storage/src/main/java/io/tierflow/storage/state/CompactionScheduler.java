@@ -35,10 +35,12 @@ final class CompactionScheduler implements AutoCloseable {
   private final Volume volume;
   private final Set<BufferedStore> stores;
   private final Executor maintenanceThread;
-  private final ExecutorService workers;
 
-  /** Of normal priority: on a busy machine, the others can be starved for minutes. */
-  private final ExecutorService urgentWorkers;
+  /**
+   * Of normal priority. They run Java code, so each garbage collection stops the node until the
+   * kernel has scheduled all of them. The rate limit makes them yield to requests.
+   */
+  private final ExecutorService workers;
 
   private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
   private int runningCount;
@@ -70,12 +72,8 @@ final class CompactionScheduler implements AutoCloseable {
     this.maintenanceThread = maintenanceThread;
     workers =
         Executors.newFixedThreadPool(
-            database.options().compactionThreadCount,
-            LowPriorityThreads.createFactory("state-compaction-"));
-    urgentWorkers =
-        Executors.newFixedThreadPool(
             2 * database.options().compactionThreadCount,
-            Thread.ofPlatform().name("state-urgent-", 0).daemon().factory());
+            Thread.ofPlatform().name("state-compaction-", 0).daemon().factory());
   }
 
   /** Call periodically. */
@@ -117,11 +115,7 @@ final class CompactionScheduler implements AutoCloseable {
     return new StoreCompactor(store, volume.getMaxFileBytes(), maxLevelZeroBytes);
   }
 
-  /**
-   * On a saturated machine, threads of the lowest priority get almost no CPU time, until the
-   * flushes stop all writes. So a store that has fallen behind competes with the clients, even
-   * while starved compactions occupy those threads.
-   */
+  /** A store that has fallen behind stops its flushes, so it waits for no long compaction. */
   private void startBacklogCompactions(List<Candidate> candidates) {
     for (Candidate candidate : candidates) {
       if (candidate.hasBacklog() && backlogCount < database.options().compactionThreadCount) {
@@ -213,8 +207,7 @@ final class CompactionScheduler implements AutoCloseable {
     }
     runningCount++;
     backlogCount += isBacklog ? 1 : 0;
-    Executor pool = isBacklog || (urgent && compactor.isReclaiming()) ? urgentWorkers : workers;
-    pool.execute(() -> {
+    workers.execute(() -> {
       boolean succeeded = runCompaction(compactor.tables, compaction);
       maintenanceThread.execute(() -> {
         reservation.close();
@@ -245,6 +238,5 @@ final class CompactionScheduler implements AutoCloseable {
     closing = true;
     database.abortCompactions();
     workers.close();
-    urgentWorkers.close();
   }
 }

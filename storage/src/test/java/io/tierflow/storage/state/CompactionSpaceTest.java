@@ -22,10 +22,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -239,19 +239,34 @@ class CompactionSpaceTest {
     assertThat(countRuns()).isEqualTo(56);
   }
 
-  @Test
-  void backlogIsCompactedAtNormalPriority() {
+  /** A garbage collection waits for every thread that runs Java code. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void storeIsCompactedAtNormalPriority(int runCount) throws IOException {
     capacityBytes.set(0);
-    flushRecords(30);
-    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    flushRecords(runCount);
 
     capacityBytes.set(1024 * MIB);
     waitUntil("the runs are merged", () -> countRuns() < 8);
 
-    assertThat(Thread.getAllStackTraces().keySet())
-        .filteredOn(thread -> !earlierThreads.contains(thread))
-        .extracting(Thread::getName)
-        .contains("state-urgent-0");
+    List<String> niceValues = new ArrayList<>();
+    try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+      for (Path task : tasks.toList()) {
+        try {
+          if (Files.readString(task.resolve("comm")).startsWith("state-compact")) {
+            niceValues.add(readNiceValue(task));
+          }
+        } catch (IOException e) {
+          // Another thread has ended.
+        }
+      }
+    }
+    assertThat(niceValues).isNotEmpty().containsOnly(readNiceValue(Path.of("/proc/thread-self")));
+  }
+
+  private static String readNiceValue(Path task) throws IOException {
+    String status = Files.readString(task.resolve("stat"));
+    return status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[16];
   }
 
   @Test
