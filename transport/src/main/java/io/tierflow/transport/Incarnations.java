@@ -115,7 +115,7 @@ final class Incarnations {
     return isNew;
   }
 
-  private void reportChange() {
+  void reportChange() {
     changeListener.accept(new Snapshot(new TreeMap<>(processesByNodeId), List.copyOf(superseded)));
   }
 }

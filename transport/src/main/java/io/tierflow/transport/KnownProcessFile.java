@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +26,18 @@ public final class KnownProcessFile {
   private static final String FILE_NAME = "known-processes";
   private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
   private static final String HEADER = "version 1";
+
+  /** Followed by the CRC-32C of all further lines, in decimal. */
+  private static final String CHECKSUM_HEADER = "version 2 ";
+
+  private static final int CHECKSUM_FEATURE_LEVEL = 5;
   private static final int MAX_FILE_BYTES = 1 << 20;
 
   private final FileStore files;
   private final Executor executor;
   private final AtomicReference<Incarnations.@Nullable Snapshot> unsavedSnapshot =
       new AtomicReference<>();
+  private volatile boolean writesChecksum;
 
   /** Writes run on {@code executor}, because they block. */
   public KnownProcessFile(FileStore files, Executor executor) {
@@ -42,7 +49,9 @@ public final class KnownProcessFile {
   public void attachNetwork(NettyNetwork network) {
     try {
       if (files.listFiles().contains(FILE_NAME)) {
-        network.incarnations.restoreSnapshot(parseSnapshot(readText()));
+        String text = readText();
+        network.incarnations.restoreSnapshot(parseSnapshot(text));
+        writesChecksum = text.startsWith(CHECKSUM_HEADER);
       }
     } catch (RuntimeException e) {
       // An unreadable or malformed file must not prevent the start.
@@ -53,6 +62,14 @@ public final class KnownProcessFile {
         executor.execute(() -> saveSnapshot(network));
       }
     });
+  }
+
+  /** Call it once the data directory has the version {@code featureLevel}. */
+  public void raiseVersion(NettyNetwork network, int featureLevel) {
+    if (featureLevel >= CHECKSUM_FEATURE_LEVEL && !writesChecksum) {
+      writesChecksum = true;
+      network.getLoop().execute(network.incarnations::reportChange);
+    }
   }
 
   private synchronized void saveSnapshot(NettyNetwork network) {
@@ -83,20 +100,30 @@ public final class KnownProcessFile {
     }
   }
 
-  private static String formatSnapshot(Incarnations.Snapshot snapshot) {
-    List<String> lines = new ArrayList<>(List.of(HEADER));
+  private String formatSnapshot(Incarnations.Snapshot snapshot) {
+    List<String> lines = new ArrayList<>();
     snapshot.superseded().forEach(incarnation -> lines.add("superseded " + incarnation));
     snapshot
         .processesByNodeId()
         .forEach((nodeId, process) ->
             lines.add("node " + nodeId + " " + process.address() + " " + process.incarnation()));
+    lines.addFirst(writesChecksum ? createChecksumHeader(lines) : HEADER);
     return String.join("\n", lines) + "\n";
+  }
+
+  private static String createChecksumHeader(List<String> lines) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(String.join("\n", lines).getBytes(UTF_8));
+    return CHECKSUM_HEADER + checksum.getValue();
   }
 
   private static Incarnations.Snapshot parseSnapshot(String text) {
     List<String> lines = text.lines().toList();
-    if (lines.isEmpty() || !lines.getFirst().equals(HEADER)) {
-      throw new IllegalArgumentException("its first line is not '" + HEADER + "'");
+    if (lines.isEmpty()
+        || !List.of(HEADER, createChecksumHeader(lines.subList(1, lines.size())))
+            .contains(lines.getFirst())) {
+      throw new IllegalArgumentException(
+          "its first line has an unknown version or a wrong checksum");
     }
     List<Long> superseded = new ArrayList<>();
     Map<Integer, Incarnations.VerifiedProcess> processes = new LinkedHashMap<>();
@@ -104,7 +131,9 @@ public final class KnownProcessFile {
       String[] fields = lines.get(index).split(" ", -1);
       if (fields.length == 2 && fields[0].equals("superseded")) {
         superseded.add(Long.parseLong(fields[1]));
-      } else if (fields.length == 4 && fields[0].equals("node")) {
+      } else if (fields.length == 4
+          && fields[0].equals("node")
+          && !processes.containsKey(Integer.parseInt(fields[1]))) {
         processes.put(
             Integer.parseInt(fields[1]),
             new Incarnations.VerifiedProcess(
