@@ -9,6 +9,7 @@ import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.testing.InMemoryLogStorage;
@@ -67,6 +68,7 @@ final class TestNode implements Network.Listener, ReplicaObserver {
             stores,
             new SnapshotPacer(
                 new SnapshotRateLimiter(raft.snapshotBytesPerSecond()), new CopyThrottle()),
+            new ReplicaMemory(),
             this);
     control =
         new ControlPlane(

@@ -33,6 +33,7 @@ import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -118,6 +119,7 @@ public final class NodeCore implements Network.Listener {
             context, gateway::getRoutingMetadata, gateway::getLeader, control::submitRequest);
     SnapshotRateLimiter snapshotRate =
         new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
+    ReplicaMemory memory = new ReplicaMemory();
     List<ReplicaLoop> loops = new ArrayList<>();
     for (LoopContext loopContext : contexts) {
       loops.add(
@@ -127,6 +129,7 @@ public final class NodeCore implements Network.Listener {
               settings,
               disk,
               snapshotRate,
+              memory,
               host ->
                   new WorkflowEngine(
                       host, processes, control.getDeploymentReader(), settings.engine()),

@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.EventLoop;
@@ -48,6 +49,7 @@ public final class ReplicaLoop {
       CoreSettings settings,
       NodeDisk disk,
       SnapshotRateLimiter snapshotRate,
+      ReplicaMemory memory,
       Function<EngineHost, Engine> engineFactory,
       PartitionObserver observer,
       Listener listener) {
@@ -70,6 +72,7 @@ public final class ReplicaLoop {
             disk.log(),
             disk.state(),
             new SnapshotPacer(snapshotRate, partitions.getCopyThrottle()),
+            memory,
             forwarder);
   }
 
@@ -130,6 +133,11 @@ public final class ReplicaLoop {
     @Override
     public void onStoreDeleted(int groupId) {
       partitions.getIndexTracker().removeGroup(groupId);
+    }
+
+    @Override
+    public boolean isReadyToLead(int groupId) {
+      return !partitions.getIndexTracker().isLoading(groupId);
     }
 
     /** This loop learns first, so that it holds the requests for an engine that is starting. */

@@ -47,7 +47,10 @@ public final class IndexBounds {
 
   private final BitSet headPositions = new BitSet();
   private final BitSet stalePositions = new BitSet();
-  private int loadedEnd;
+
+  /** Changes under the monitor. A loop reads it without one. */
+  private volatile int loadedEnd;
+
   private int nextStalePosition;
   private @Nullable List<Mutation> mutationsDuringScan;
 
@@ -103,10 +106,7 @@ public final class IndexBounds {
   /** Continues the first pass by one seek. Blocks. */
   public void loadNextIndexes() {
     synchronized (scanLock) {
-      int position;
-      synchronized (this) {
-        position = loadedEnd;
-      }
+      int position = loadedEnd;
       if (position < END_POSITION) {
         scanIndexes(position, END_POSITION);
       }
@@ -128,7 +128,7 @@ public final class IndexBounds {
     }
   }
 
-  private synchronized boolean isLoaded(int endPosition) {
+  private boolean isLoaded(int endPosition) {
     return loadedEnd >= endPosition;
   }
 

@@ -50,6 +50,12 @@ public final class IndexTracker {
     return requireNonNull(boundsByGroup.get(groupId));
   }
 
+  /** Whether a new leader of the group would have to wait for the first pass over its store. */
+  public boolean isLoading(int groupId) {
+    IndexBounds bounds = boundsByGroup.get(groupId);
+    return bounds != null && !bounds.isLoaded();
+  }
+
   public void onTick() {
     long nowNanos = context.loop().getMonotonicNanos();
     if (isStepRunning || nowNanos - nextStepNanos < 0) {

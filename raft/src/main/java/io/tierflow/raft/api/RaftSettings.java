@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * @param preferredLeaderDelayMillis how long the preferred replica must be continuously healthy
  *     before it receives the leadership
  * @param snapshotBytesPerSecond the rate limit of all snapshots that one node sends
- * @param entryCacheBytes the size of each replica's cache of applied entries
+ * @param entryCacheBytes the maximum size of each replica's cache of applied entries
  * @param plainRestarts whether a restarted replica trusts its disk and skips admission
  */
 public record RaftSettings(

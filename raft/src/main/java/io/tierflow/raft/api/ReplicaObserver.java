@@ -21,6 +21,11 @@ public interface ReplicaObserver {
 
   default void onStoreDeleted(int groupId) {}
 
+  /** Whether a session on the group's open store would serve without a delay. */
+  default boolean isReadyToLead(int groupId) {
+    return true;
+  }
+
   /** A local replica needs {@code term} as the takeover term of its group's record. Repeated. */
   default void onTakeoverRequired(int groupId, long term) {}
 

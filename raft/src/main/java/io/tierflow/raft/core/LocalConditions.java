@@ -25,4 +25,10 @@ public interface LocalConditions {
 
   /** Whether the replica takes the leadership now if it is the preferred leader. */
   boolean acceptsPreferredLeadership();
+
+  /** Returns this replica's share of the node's heap for entries. */
+  long getMemoryShareBytes();
+
+  /** Whether the backlogs of the node's replicas together leave no heap for further entries. */
+  boolean isMemoryExhausted();
 }

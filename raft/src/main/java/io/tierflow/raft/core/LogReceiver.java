@@ -129,6 +129,7 @@ final class LogReceiver {
     long entryCount =
         log.getCommitIndex() - log.getAppliedIndex() + log.getLastIndex() - log.getDurableIndex();
     return entryCount > MAX_BACKLOG_ENTRIES
+        || replica.conditions.isMemoryExhausted()
         || (entryCount > 0 && replica.exceedsUnappliedBytes(MAX_BACKLOG_BYTES));
   }
 }

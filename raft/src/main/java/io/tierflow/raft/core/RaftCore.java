@@ -339,9 +339,20 @@ public final class RaftCore {
     }
   }
 
+  /** Returns the heap that a follower's backlog occupies. A leader limits its own proposals. */
+  public long getBacklogBytes() {
+    return roles.getRole() instanceof Leader ? 0 : log.getBacklogBytes();
+  }
+
+  /** See {@link LocalConditions#getMemoryShareBytes}. */
+  public long getMemoryShareBytes() {
+    return replica.conditions.getMemoryShareBytes();
+  }
+
   /** The store holds the entries up to {@code index}. */
   public void onApplied(long index) {
-    log.advanceAppliedIndex(index, replica.settings.entryCacheBytes());
+    log.advanceAppliedIndex(
+        index, Math.min(replica.settings.entryCacheBytes(), getMemoryShareBytes() / 2));
     // Each cached entry lengthens a young collection, and no replica needs these again.
     log.getCache().evictEntries(Math.min(index, replica.retainedIndex), 0);
     if (roles.getRole() instanceof Leader leader) {

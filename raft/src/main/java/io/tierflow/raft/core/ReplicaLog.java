@@ -222,6 +222,13 @@ public final class ReplicaLog {
     return cache.getSizeBytes() + evictedBytes;
   }
 
+  /** Returns the cache's size if a sync or the application of a cached entry is pending, else 0. */
+  long getBacklogBytes() {
+    boolean hasBacklog =
+        log.getLastIndex() > durableIndex || commitIndex > Math.max(appliedIndex, evictedIndex);
+    return hasBacklog ? cache.getSizeBytes() : 0;
+  }
+
   /** See {@link EntryCache#getEntries}. */
   public List<LogEntry> getCachedEntries(long fromIndex, long toIndex, int maxBytes) {
     return cache.getEntries(fromIndex, toIndex, maxBytes);

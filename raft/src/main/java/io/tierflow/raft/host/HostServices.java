@@ -7,6 +7,7 @@ import io.tierflow.raft.api.ArbiterScope;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.policy.PreferredLeaderThrottle;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.snapshot.SnapshotServices;
 import io.tierflow.raft.spi.LogStorage;
@@ -22,6 +23,7 @@ final class HostServices {
   final RaftSettings settings;
   final StateStorage stateStorage;
   final ReplicaObserver observer;
+  final ReplicaMemory memory;
   final long diskId;
   final long tokenId;
   final LogStorage.Session logSession;
@@ -44,11 +46,13 @@ final class HostServices {
       LogStorage logStorage,
       StateStorage stateStorage,
       SnapshotPacer snapshotPacer,
+      ReplicaMemory memory,
       ReplicaObserver observer) {
     this.context = context;
     this.settings = settings;
     this.stateStorage = stateStorage;
     this.observer = observer;
+    this.memory = memory;
     diskId = logStorage.getDiskId();
     tokenId = logStorage.getToken().getId();
     logSession = logStorage.openSession(context.loop());

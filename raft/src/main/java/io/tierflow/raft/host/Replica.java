@@ -14,6 +14,7 @@ import io.tierflow.raft.core.LocalConditions;
 import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.core.ReplicaLog;
 import io.tierflow.raft.core.StoreHealth;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.snapshot.SnapshotEndpoint;
 import io.tierflow.raft.snapshot.SnapshotReceiver;
 import io.tierflow.raft.snapshot.SnapshotSender;
@@ -39,6 +40,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private final int groupId;
   private final GroupLog groupLog;
   private final ReplicaLog log;
+  private final ReplicaMemory.Account memory;
   private final RaftCore core;
   private final StateApplier applier;
   private final ReplayReader replayReader;
@@ -62,6 +64,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     this.groupId = groupId;
     this.groupLog = groupLog;
     log = new ReplicaLog(groupLog, applied);
+    memory = host.memory.openAccount();
     core =
         new RaftCore(
             groupId, log, host.settings, new Conditions(), host.context.random(), admitted);
@@ -87,6 +90,10 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   @Override
   public ReplicaLog getLog() {
     return log;
+  }
+
+  boolean isReadyToLead() {
+    return host.observer.isReadyToLead(groupId);
   }
 
   ReplicaStatus getStatus() {
@@ -122,6 +129,10 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
 
   /** {@code message} is addressed to this replica, and is not an admission query. */
   void onMessage(RaftMessage message) {
+    // The leader repeats a dropped message, as it does one that the network has lost.
+    if (!memory.admitInput(computePayloadBytes(message))) {
+      return;
+    }
     if (message.hasClockSample()) {
       host.peerClocks.recordSample(message.getSender().getNodeId(), message.getClockSample());
     }
@@ -129,6 +140,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     executeEffects();
     if (message.hasSnapshotChunk() && message.getTerm() == core.getTerm()) {
       snapshotReceiver.onChunk(message.getSender(), message.getSnapshotChunk());
+      recordBacklog();
     } else if (message.hasFollowerStatus()) {
       replayReader.onPeerMatched(message.getSender(), message.getFollowerStatus().getMatchIndex());
     } else if (message.hasSnapshotAck() && message.getTerm() == core.getTerm()) {
@@ -137,6 +149,22 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       if (sender != null) {
         sender.onAck(message.getSnapshotAck());
       }
+    }
+  }
+
+  private static long computePayloadBytes(RaftMessage message) {
+    long sizeBytes = message.getSnapshotChunk().getPart().getData().size();
+    for (int index = 0; index < message.getAppend().getEntriesCount(); index++) {
+      sizeBytes += message.getAppend().getEntries(index).getMutations().size();
+    }
+    return sizeBytes;
+  }
+
+  private void recordBacklog() {
+    if (core.isClosed()) {
+      memory.close();
+    } else {
+      memory.setBacklogBytes(core.getBacklogBytes() + snapshotReceiver.getUnwrittenBytes());
     }
   }
 
@@ -193,6 +221,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     for (Effect effect = core.pollEffect(); effect != null; effect = core.pollEffect()) {
       executeEffect(effect);
     }
+    recordBacklog();
     scheduleFlush();
   }
 
@@ -343,6 +372,16 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     @Override
     public boolean acceptsPreferredLeadership() {
       return host.preferredLeaderThrottle.isSelected(core);
+    }
+
+    @Override
+    public long getMemoryShareBytes() {
+      return memory.getShareBytes();
+    }
+
+    @Override
+    public boolean isMemoryExhausted() {
+      return memory.isExhausted();
     }
   }
 }

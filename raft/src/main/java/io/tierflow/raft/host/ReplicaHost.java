@@ -12,6 +12,7 @@ import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.RaftCore;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
@@ -54,9 +55,11 @@ public final class ReplicaHost {
       LogStorage logStorage,
       StateStorage stateStorage,
       SnapshotPacer snapshotPacer,
+      ReplicaMemory memory,
       ReplicaObserver observer) {
     this.host =
-        new HostServices(context, settings, logStorage, stateStorage, snapshotPacer, observer);
+        new HostServices(
+            context, settings, logStorage, stateStorage, snapshotPacer, memory, observer);
     this.logStorage = logStorage;
   }
 
@@ -75,7 +78,8 @@ public final class ReplicaHost {
       host.sampleStorageProgress();
       List<Replica> replicas = getReplicas();
       replicas.forEach(Replica::onTick);
-      host.preferredLeaderThrottle.onTick(replicas.stream().map(Replica::getCore).toList());
+      host.preferredLeaderThrottle.onTick(
+          replicas.stream().filter(Replica::isReadyToLead).map(Replica::getCore).toList());
       host.heartbeatOutbox.sendHeartbeats();
     });
   }

@@ -139,7 +139,7 @@ final class StateApplier implements ApplyBatcher.Participant {
     reading = true;
     groupLog.readEntries(
         fromIndex,
-        MAX_WRITE_BYTES,
+        Math.clamp(replica.getMemoryShareBytes(), 1, MAX_WRITE_BYTES),
         entries -> {
           reading = false;
           if (!entries.isEmpty() && fromIndex == getAppliedIndex() + 1) {

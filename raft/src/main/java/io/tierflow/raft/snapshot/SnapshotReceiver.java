@@ -68,6 +68,7 @@ public final class SnapshotReceiver {
     /** Received in order, and not yet in the store queue. */
     private final List<SnapshotChunk> waitingChunks = new ArrayList<>();
 
+    private long unwrittenBytes;
     private boolean writing;
     private long receivedChunkCount;
     private long writtenChunkCount;
@@ -90,6 +91,11 @@ public final class SnapshotReceiver {
 
   public boolean isInstalling() {
     return installing;
+  }
+
+  /** Returns the size of the chunks that wait on the heap for their write. */
+  public long getUnwrittenBytes() {
+    return transfer == null ? 0 : transfer.unwrittenBytes;
   }
 
   public CatchUpStatus.@Nullable SnapshotProgress getProgress() {
@@ -155,6 +161,7 @@ public final class SnapshotReceiver {
     } else {
       current.receivedChunkCount++;
       current.waitingChunks.add(chunk);
+      current.unwrittenBytes += SnapshotSender.getPayloadBytes(chunk);
       acknowledgeChunks(current);
       writeChunks(current, current.space);
     }
@@ -238,6 +245,8 @@ public final class SnapshotReceiver {
           if (space.recordStoreSize(sizeBytes)) {
             current.writing = false;
             current.writtenChunkCount += chunks.size();
+            current.unwrittenBytes -=
+                chunks.stream().mapToLong(SnapshotSender::getPayloadBytes).sum();
             acknowledgeChunks(current);
             writeChunks(current, space);
           } else {

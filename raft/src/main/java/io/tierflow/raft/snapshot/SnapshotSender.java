@@ -11,6 +11,7 @@ import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -171,8 +172,22 @@ public final class SnapshotSender {
         return;
       }
     }
+    // Any number of transfers can run without a permit.
+    if (!hasPermit && computeUnwrittenBytes() > replica.getCore().getMemoryShareBytes()) {
+      return;
+    }
     reading = true;
     source.readNextParts(this::onRead);
+  }
+
+  private long computeUnwrittenBytes() {
+    return Stream.concat(window.stream().map(SentChunk::chunk), unsentChunks.stream())
+        .mapToLong(SnapshotSender::getPayloadBytes)
+        .sum();
+  }
+
+  static long getPayloadBytes(SnapshotChunk chunk) {
+    return chunk.getPart().getData().size();
   }
 
   private void onRead(SnapshotSource.Result result) {

@@ -154,4 +154,20 @@ class LeaderRankTest {
   private long getTerm() {
     return cluster.getNode(2).findStatus(0).term();
   }
+
+  @Test
+  void preferredLeadershipWaitsUntilItsReplicaIsReady() {
+    TestCluster cluster = TestCluster.start(3);
+    TestNode preferred = cluster.getNode(0);
+    preferred.killProcess();
+    cluster.waitForWrites();
+    preferred.isReadyToLead = false;
+    preferred.start();
+
+    cluster.runForMillis(15_000);
+    assertThat(cluster.findLeader()).isNotSameAs(preferred);
+
+    preferred.isReadyToLead = true;
+    cluster.waitUntil("node 0 leads", () -> preferred.equals(cluster.findLeader()));
+  }
 }

@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.policy.ReplicaMemory;
 import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.store.StoreRecords;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** One machine of a {@link TestCluster}: its disk, and the process that currently runs on it. */
 final class TestNode implements ReplicaObserver, Network.Listener {
@@ -34,6 +36,8 @@ final class TestNode implements ReplicaObserver, Network.Listener {
   final SimulatedStateStorage stateStorage;
   final Map<Integer, LeaderSession> sessionsByGroupId = new TreeMap<>();
   final CopyThrottle copyThrottle = new CopyThrottle();
+  Supplier<ReplicaMemory> memoryFactory = ReplicaMemory::new;
+  boolean isReadyToLead = true;
   InMemoryLogStorage logStorage;
   SimulatedProcess process;
   ReplicaHost host;
@@ -92,6 +96,7 @@ final class TestNode implements ReplicaObserver, Network.Listener {
             stateStorage,
             new SnapshotPacer(
                 new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()), copyThrottle),
+            memoryFactory.get(),
             this);
     endpoint.setListener(this);
     metadataPollCount = 0;
@@ -223,6 +228,11 @@ final class TestNode implements ReplicaObserver, Network.Listener {
         assertThat(sessionsByGroupId.remove(session.getGroupId())).isSameAs(session);
       }
     };
+  }
+
+  @Override
+  public boolean isReadyToLead(int groupId) {
+    return isReadyToLead;
   }
 
   @Override
