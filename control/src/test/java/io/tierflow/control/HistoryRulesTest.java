@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryRulesTest {
   private static final long CLUSTER_ID = 7;
@@ -220,6 +222,44 @@ class HistoryRulesTest {
     acknowledgeCheckpoint("other", state.getHeader().getCheckpoint() - 1);
     runCheckpoints(1, 1_000);
     assertThat(getHistory().getPausesSnapshots()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "5, 1"})
+  void stoppedConsumerPausesNoSnapshotsThatAnotherOneAwaits(
+      int featureLevel, long expectedCheckpoint) throws RefusalException {
+    state.editHeader().setFeatureLevel(featureLevel);
+    configure(HistorySettings.newBuilder().setEventMaxBytes(100_000));
+    for (String consumer : List.of("running", "stopped")) {
+      execute(
+          HistoryOperation.newBuilder()
+              .setOpenGap(
+                  HistoryOperation.OpenGap.newBuilder()
+                      .setConsumer(consumer)
+                      .setCause(Gap.Cause.EXPIRED)));
+    }
+    runCheckpoints(60, 1_000);
+    assertThat(getHistory().getAwaitedSnapshotCheckpoint()).as("while both are behind").isZero();
+
+    acknowledgeCheckpoint("running", 60);
+    runCheckpoints(1, 1_000);
+
+    assertThat(getHistory().getPausesSnapshots()).isTrue();
+    assertThat(getHistory().getAwaitedSnapshotCheckpoint()).isEqualTo(expectedCheckpoint);
+  }
+
+  @Test
+  void nearlyFullDiskDeletesReadEventsOfTheOpenSegment() throws RefusalException {
+    runCheckpoints(3, 1_000);
+    acknowledgeCheckpoint("sink", 3);
+    state.putMember(Member.newBuilder().setNodeId(0).setDiskNearlyFull(true).build());
+    runCheckpoints(1, 1_000);
+    assertThat(getHistory().getDeletedCheckpoint()).isZero();
+
+    acknowledgeCheckpoint("sink", 4);
+    runCheckpoints(1, 1_000);
+
+    assertThat(getHistory().getDeletedCheckpoint()).isEqualTo(4);
   }
 
   @Test

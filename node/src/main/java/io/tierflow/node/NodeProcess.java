@@ -77,8 +77,9 @@ public final class NodeProcess {
     network =
         new NettyNetwork(
             threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
-    new KnownProcessFile(new DiskFileStore(settings.dataDirectory()), threads.backgroundPool)
-        .attachNetwork(network);
+    KnownProcessFile knownProcesses =
+        new KnownProcessFile(new DiskFileStore(settings.dataDirectory()), threads.backgroundPool);
+    knownProcesses.attachNetwork(network);
     MemoryHolder.startProcess();
     network.bind(settings.host(), settings.clusterPort());
     network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
@@ -104,15 +105,19 @@ public final class NodeProcess {
     monitoring.addLoopMeters(threads.loopPool);
     core.setSurgeListener(threads.loopPool::prepareForSurge);
     history =
-        new NodeHistory(context.loop(), core, settings.dataDirectory(), directory.getTotalBytes());
+        new NodeHistory(
+            context.loop(), core, settings.dataDirectory(), directory.getTotalBytes(), diskSpace);
     Optional.ofNullable(settings.searchDatabase()).ifPresent(history::searchOnDatabase);
     monitoring.addMeterUpdate(history::createMeterUpdate);
     core.setDamageSource(directory::listDamages);
     core.setArchiveAccess(
         new ArchiveAccess(
             location -> StoreLocations.openStore(location, System.getenv()), threads.archivePool));
-    core.setFeatureLevelListener(
-        level -> threads.backgroundPool.execute(() -> directory.raiseVersion(level)));
+    core.setFeatureLevelListener(level ->
+        threads.backgroundPool.execute(() -> {
+          directory.raiseVersion(level);
+          knownProcesses.raiseVersion(network, level);
+        }));
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);

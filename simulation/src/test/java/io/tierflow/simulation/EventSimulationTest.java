@@ -153,6 +153,35 @@ class EventSimulationTest {
   }
 
   @Test
+  void snapshotsWaitWhileAFollowersDiskIsNearlyFull() {
+    Scenario scenario = new Scenario(6, 3, 1);
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    for (int slot = 0; slot < Slots.COUNT; slot += 256) {
+      scenario.createRegister(scenario.cluster.getMachine(0), slot);
+    }
+    scenario.submitOperation(
+        createChange(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED)));
+    scenario.submitOperation(createChange(HistorySettings.newBuilder().setLevel(Level.INSTANCES)));
+    var disk =
+        scenario
+            .cluster
+            .getMachine((scenario.getLeader(1).getNodeId() + 1) % 3)
+            .getDisk()
+            .getState();
+    disk.setCapacityBytes(disk.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 2);
+    scenario.runForMillis(3_000);
+    long eventBytes = committed.getSizeBytes();
+
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    scenario.runForMillis(20_000);
+    assertThat(committed.getSizeBytes()).isEqualTo(eventBytes);
+
+    disk.setCapacityBytes(MachineDisk.CAPACITY_BYTES);
+    consumer.finishAndVerify(committed);
+    assertThat(committed.getSizeBytes()).isGreaterThan(eventBytes);
+  }
+
+  @Test
   void consumerThatStaysAwayFillsNoDiskAndLearnsOfItsGap() {
     Scenario scenario = new Scenario(2, 3, 2);
     CommittedEvents committed =

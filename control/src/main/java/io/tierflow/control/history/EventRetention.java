@@ -81,8 +81,8 @@ public final class EventRetention {
     // A time in the future is from a wrong clock, and must not keep its segment.
     segments.replaceAll(segment ->
         segment.toBuilder().setTimeMillis(Math.min(segment.getTimeMillis(), nowMillis)).build());
-    updateOpenSegment(segments, settings, nowMillis);
     boolean isDiskNearlyFull = state.getMembers().stream().anyMatch(Member::getDiskNearlyFull);
+    updateOpenSegment(segments, settings, nowMillis, isDiskNearlyFull);
     long maxTimeMillis =
         isDiskNearlyFull ? Long.MAX_VALUE : nowMillis - settings.getEventRetentionMillis();
     long maxCheckpoint =
@@ -110,34 +110,53 @@ public final class EventRetention {
             .setDeletedCheckpoint(deletedCheckpoint)
             .clearSegments()
             .addAllSegments(segments);
-    state.editHeader().setHistory(updated.setPausesSnapshots(mustPauseSnapshots(updated)));
+    paceSnapshots(updated);
+    state.editHeader().setHistory(updated);
   }
 
   /**
    * The partitions write snapshots faster than a database reads them. Those of a large cluster
    * would otherwise exceed the size limit, and cause the next gap for ever. A consumer that has
-   * expired opens a new gap when it returns, so none is written for it.
+   * expired opens a new gap when it returns, so none is written for it. One that still awaits
+   * snapshots and keeps up waits for no other, which may have stopped for good. The slower one may
+   * then expire, and is the only one that awaits the next snapshots.
    */
-  static boolean mustPauseSnapshots(History.Builder history) {
-    for (EventConsumerRecord consumer : history.getConsumersList()) {
-      long checkpoint = consumer.getRetainedCheckpoint();
-      if (consumer.getName().equals(history.getSnapshotConsumer())
-          && checkpoint >= history.getDeletedCheckpoint()) {
-        long unreadBytes =
-            history.getSegmentsList().stream()
-                .filter(segment ->
-                    segment.getEndCheckpoint() == 0 || segment.getEndCheckpoint() > checkpoint)
-                .mapToLong(EventSegment::getSizeBytes)
-                .sum();
-        return unreadBytes > history.getSettings().getEventMaxBytes() / 2;
-      }
-    }
-    return history.getConsumersList().stream()
-        .allMatch(consumer -> consumer.getRetainedCheckpoint() < history.getDeletedCheckpoint());
+  static void paceSnapshots(History.Builder history) {
+    List<EventConsumerRecord> unexpired =
+        history.getConsumersList().stream()
+            .filter(consumer -> consumer.getRetainedCheckpoint() >= history.getDeletedCheckpoint())
+            .toList();
+    history.setPausesSnapshots(
+        unexpired.isEmpty()
+            || unexpired.stream()
+                .anyMatch(consumer ->
+                    consumer.getName().equals(history.getSnapshotConsumer())
+                        && isBehind(consumer, history)));
+    history.setAwaitedSnapshotCheckpoint(
+        unexpired.stream()
+            .filter(consumer -> !isBehind(consumer, history))
+            .mapToLong(EventConsumerRecord::getGapCheckpoint)
+            .max()
+            .orElse(0));
   }
 
+  private static boolean isBehind(EventConsumerRecord consumer, History.Builder history) {
+    long unreadBytes =
+        history.getSegmentsList().stream()
+            .filter(segment ->
+                segment.getEndCheckpoint() == 0
+                    || segment.getEndCheckpoint() > consumer.getRetainedCheckpoint())
+            .mapToLong(EventSegment::getSizeBytes)
+            .sum();
+    return unreadBytes > history.getSettings().getEventMaxBytes() / 2;
+  }
+
+  /** Only a closed segment can be deleted, so none stays open while a disk is nearly full. */
   private void updateOpenSegment(
-      List<EventSegment> segments, HistorySettings settings, long nowMillis) {
+      List<EventSegment> segments,
+      HistorySettings settings,
+      long nowMillis,
+      boolean isDiskNearlyFull) {
     boolean hasOpenSegment = !segments.isEmpty() && segments.getLast().getEndCheckpoint() == 0;
     if (!hasOpenSegment && unrecordedBytes == 0) {
       return;
@@ -148,7 +167,8 @@ public final class EventRetention {
             : EventSegment.newBuilder().setTimeMillis(nowMillis);
     open.setSizeBytes(open.getSizeBytes() + unrecordedBytes);
     unrecordedBytes = 0;
-    if (open.getSizeBytes() >= settings.getEventMaxBytes() / SEGMENTS_PER_LIMIT
+    if (isDiskNearlyFull
+        || open.getSizeBytes() >= settings.getEventMaxBytes() / SEGMENTS_PER_LIMIT
         || nowMillis - open.getTimeMillis()
             >= settings.getEventRetentionMillis() / SEGMENTS_PER_LIMIT) {
       open.setEndCheckpoint(state.getHeader().getCheckpoint() - 1).setTimeMillis(nowMillis);

@@ -27,6 +27,7 @@ public final class HistoryRules {
   private static final int MAX_PROCESS_LEVEL_COUNT = 64;
 
   private static final long MIN_MAX_BYTES = 64 << 10;
+  private static final int GAP_CHECKPOINT_FEATURE_LEVEL = 5;
 
   private static final HistorySettings DEFAULT_SETTINGS =
       HistorySettings.newBuilder()
@@ -159,12 +160,15 @@ public final class HistoryRules {
         gap.getCause() == Gap.Cause.EXPIRED
             ? metadata.getCheckpoint()
             : Math.max(metadata.getHistory().getDeletedCheckpoint(), gap.getRestoredCheckpoint());
-    editConsumer(state, request.getConsumer()).setRetainedCheckpoint(checkpoint);
+    editConsumer(state, request.getConsumer())
+        .setRetainedCheckpoint(checkpoint)
+        .setGapCheckpoint(
+            metadata.getFeatureLevel() >= GAP_CHECKPOINT_FEATURE_LEVEL ? checkpoint : 0);
     History.Builder history = state.editHeader().getHistoryBuilder();
     history
         .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint))
         .setSnapshotConsumer(request.getConsumer());
-    history.setPausesSnapshots(EventRetention.mustPauseSnapshots(history));
+    EventRetention.paceSnapshots(history);
     response.setGap(gap.setCursor(Cursor.newBuilder().setCheckpoint(checkpoint)));
   }
 

@@ -82,7 +82,7 @@ final class IndexWriter implements EventSource, Runnable {
   @Override
   public void sendAcknowledgement(AcknowledgeRequest request) {
     progress.recordAdvance(System.nanoTime());
-    if (System.nanoTime() - nextAcknowledgementNanos >= 0) {
+    if (source.isDiskNearlyFull() || System.nanoTime() - nextAcknowledgementNanos >= 0) {
       nextAcknowledgementNanos = System.nanoTime() + ACKNOWLEDGEMENT_INTERVAL.toNanos();
       source.acknowledgeCursor(request, _ -> {});
     }

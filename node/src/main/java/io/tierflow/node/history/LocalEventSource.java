@@ -34,6 +34,7 @@ final class LocalEventSource {
 
   private final EventLoop loop;
   private final NodeCore core;
+  private volatile boolean isDiskNearlyFull;
 
   LocalEventSource(EventLoop loop, NodeCore core) {
     this.loop = loop;
@@ -51,10 +52,26 @@ final class LocalEventSource {
 
   /** {@code callback} runs on the loop. */
   void acknowledgeCursor(AcknowledgeRequest request, Consumer<ControlResponse> callback) {
-    ControlRequest operation =
-        ControlRequest.newBuilder()
-            .setHistory(HistoryOperation.newBuilder().setAcknowledge(request))
-            .build();
+    submitOperation(HistoryOperation.newBuilder().setAcknowledge(request), callback);
+  }
+
+  /** Ends the retention of events for {@code name}, unless the request is lost. */
+  void deleteConsumer(String name) {
+    submitOperation(HistoryOperation.newBuilder().setDeleteConsumer(name), _ -> {});
+  }
+
+  void setDiskNearlyFull(boolean isNearlyFull) {
+    isDiskNearlyFull = isNearlyFull;
+  }
+
+  /** Whether some node refuses work, which an acknowledgement may end. */
+  boolean isDiskNearlyFull() {
+    return isDiskNearlyFull;
+  }
+
+  private void submitOperation(
+      HistoryOperation.Builder change, Consumer<ControlResponse> callback) {
+    ControlRequest operation = ControlRequest.newBuilder().setHistory(change).build();
     loop.execute(
         () -> core.getControlPlane().submitRequest(operation, CONTROL_TIMEOUT_MILLIS, callback));
   }

@@ -11,11 +11,14 @@ import io.tierflow.history.search.Searches;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.node.core.NodeCore;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.HistorySettings;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SearchAnswer;
 import io.tierflow.protocol.schema.SearchQuery;
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,12 +48,13 @@ public final class NodeHistory {
   /** The index leaves the rest of the disk to the state, whatever its limit. */
   private static final int MAX_DISK_SHARE_DIVISOR = 4;
 
-  /** What a writer is started with. It pauses while the disk is nearly full. */
+  /** What a writer is started with. {@link IndexSpace} decides when it pauses. */
   private record Assignment(Path file, RetentionLimits limits, boolean isPaused) {}
 
   private final int nodeId;
   private final Path directory;
   private final long diskBytes;
+  private final IndexSpace space;
   private final LocalEventSource source;
   private final EventsService service;
   private final SearchCalls searchCalls;
@@ -75,11 +79,13 @@ public final class NodeHistory {
   private volatile Supplier<String> stallSource = () -> "";
 
   /** Call it before {@code core} starts. */
-  public NodeHistory(EventLoop loop, NodeCore core, Path dataDirectory, long diskBytes)
+  public NodeHistory(
+      EventLoop loop, NodeCore core, Path dataDirectory, long diskBytes, DiskSpace diskSpace)
       throws IOException {
     this.nodeId = core.getNodeId();
     this.directory = dataDirectory.resolve("history");
     this.diskBytes = diskBytes;
+    this.space = new IndexSpace(diskSpace);
     this.source = new LocalEventSource(loop, core);
     this.service = new EventsService(source);
     SqliteDatabase.setLibraryDirectory(dataDirectory);
@@ -124,6 +130,11 @@ public final class NodeHistory {
 
   private synchronized void onMetadata(Metadata metadata) {
     Assignment next = findAssignment(metadata);
+    source.setDiskNearlyFull(
+        metadata.getMembersList().stream().anyMatch(Member::getDiskNearlyFull));
+    if (next != null && space.mustReleaseEvents(metadata.getHistory())) {
+      source.deleteConsumer(Limits.INDEX_CONSUMER_NAME);
+    }
     if (writers.isShutdown() || Objects.equals(next, assignment)) {
       return;
     }
@@ -159,8 +170,7 @@ public final class NodeHistory {
         new RetentionLimits(
             Duration.ofMillis(settings.getIndexRetentionMillis()),
             Math.min(settings.getIndexMaxBytes(), diskBytes / MAX_DISK_SHARE_DIVISOR)),
-        metadata.getMembersList().stream()
-            .anyMatch(member -> member.getNodeId() == nodeId && member.getDiskNearlyFull()));
+        space.checkPause());
   }
 
   private void submitQuery(SearchQuery query, Consumer<SearchAnswer> callback) {

@@ -7,10 +7,13 @@ import io.tierflow.partition.command.PartitionState;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.EventLogHeader;
+import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ final class SnapshotWalk {
   private static final int MAX_BATCH_RECORDS = 128;
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
+  /** An instance can have megabytes of events, and a full disk stops only those that follow. */
+  private static final int MAX_RUNNING_SNAPSHOTS = 4;
+
   /** The snapshots in the owned slots from {@code startSlot} to {@code endSlot} exclusive. */
   private static final class Batch {
     final int startSlot;
@@ -33,6 +39,9 @@ final class SnapshotWalk {
 
     /** The scan, and then the snapshots. */
     int pendingCount = 1;
+
+    /** The records of the pending snapshots that have not started. */
+    final Deque<KeyValue> waitingRecords = new ArrayDeque<>();
 
     Batch(int startSlot) {
       this.startSlot = startSlot;
@@ -67,6 +76,7 @@ final class SnapshotWalk {
   void onTick() {
     if (batch != null) {
       if (batch.pendingCount > 0) {
+        startSnapshots(batch);
         return;
       }
       finishBatch(batch);
@@ -75,13 +85,19 @@ final class SnapshotWalk {
     EventLogHeader header = state.counters.eventLog;
     long requested = state.environment.metadata.getHistory().getSnapshotCheckpoint();
     if (header.getWalkCheckpoint() > header.getSnapshotCheckpoint()) {
-      if (!state.environment.metadata.getHistory().getPausesSnapshots()) {
+      if (!isPausedForConsumers(header)) {
         startBatch(header.getWalkSlot());
       }
     } else if (requested > header.getWalkCheckpoint()
         && requested < state.counters.causalContext.getCheckpoint()) {
       writeHeader(header.toBuilder().setWalkCheckpoint(requested).clearWalkSlot());
     }
+  }
+
+  private boolean isPausedForConsumers(EventLogHeader header) {
+    History history = state.environment.metadata.getHistory();
+    return history.getPausesSnapshots()
+        && history.getAwaitedSnapshotCheckpoint() <= header.getSnapshotCheckpoint();
   }
 
   private void startBatch(int startSlot) {
@@ -117,7 +133,22 @@ final class SnapshotWalk {
       scanned.endSlot = StorageKeys.getSlotOrNamespace(taken.getLast().key()) + 1;
     }
     scanned.pendingCount = taken.size();
-    taken.forEach(record -> engine.writeSnapshot(record, () -> scanned.pendingCount--));
+    scanned.waitingRecords.addAll(taken);
+    startSnapshots(scanned);
+  }
+
+  private void startSnapshots(Batch scanned) {
+    while (scanned.equals(batch)
+        && !scanned.waitingRecords.isEmpty()
+        && scanned.pendingCount - scanned.waitingRecords.size() < MAX_RUNNING_SNAPSHOTS
+        && !state.environment.hasNearlyFullDisk(state.getPartitionId())) {
+      engine.writeSnapshot(
+          scanned.waitingRecords.remove(),
+          () -> {
+            scanned.pendingCount--;
+            startSnapshots(scanned);
+          });
+    }
   }
 
   private void finishBatch(Batch finished) {
