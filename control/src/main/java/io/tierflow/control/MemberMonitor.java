@@ -82,6 +82,7 @@ final class MemberMonitor {
                     || (heartbeat.getMember().getIsStandalone() && state.getMembers().size() == 1))
             .setState(member.getState())
             .setIntent(member.getIntent())
+            .setKeepsZoneSpread(member.getKeepsZoneSpread())
             .setDowntimeMillis(member.getDowntimeMillis())
             .build();
     if (!reported.equals(member) && !consumeChallenge(nodeId, heartbeat.getChallenge())) {

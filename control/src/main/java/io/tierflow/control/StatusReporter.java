@@ -165,10 +165,15 @@ final class StatusReporter {
 
   private String describeDrainWait(int nodeId) {
     List<Integer> groupIds = Membership.findUnmovableGroupIds(state, statistics, nodeId);
-    return groupIds.isEmpty()
-        ? ""
-        : ", waiting for a node that is up, has disk space and has no replica of groups "
-            + groupIds;
+    if (groupIds.isEmpty()) {
+      return "";
+    }
+    Member member = state.findMember(nodeId);
+    return ", waiting for a node that is up, has disk space and has no replica of groups "
+        + groupIds
+        + (member != null && member.getKeepsZoneSpread() && !member.getZone().isEmpty()
+            ? ", in a zone that keeps them spread. Repeat the command with --allow-zone-majority to accept any zone"
+            : "");
   }
 
   private void describeGroup(Group group, ControlStatus.Builder status) {

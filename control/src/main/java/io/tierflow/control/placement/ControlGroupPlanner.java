@@ -75,6 +75,12 @@ final class ControlGroupPlanner {
     while (replicas.size() > voterCount) {
       replicas.remove(Collections.max(replicas, removalOrder));
     }
-    layout.setReplicas(group, replicas);
+    boolean mustStaySpread =
+        current.stream()
+            .anyMatch(replica ->
+                layout.getNode(replica).member.getKeepsZoneSpread() && state.isReplicaUp(replica));
+    if (!mustStaySpread || !layout.isSpread(current) || layout.isSpread(replicas)) {
+      layout.setReplicas(group, replicas);
+    }
   }
 }

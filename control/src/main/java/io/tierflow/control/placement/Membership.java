@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 public final class Membership {
   private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]{1,255}:[1-9]\\d{0,4}");
   private static final int MAX_PORT = 65_535;
+  private static final int ZONE_SPREAD_FEATURE_LEVEL = 5;
 
   private Membership() {}
 
@@ -41,7 +42,7 @@ public final class Membership {
               .setState(Member.State.DOWN)
               .build());
     } else if (member.getClusterAddress().equals(clusterAddress)) {
-      setIntent(state, member, Member.Intent.SERVE);
+      setIntent(state, member.toBuilder().clearKeepsZoneSpread().build(), Member.Intent.SERVE);
     } else {
       throw new RefusalException(
           "node %d is already a member, with the cluster address %s; choose another id, or move or remove it"
@@ -89,7 +90,11 @@ public final class Membership {
         checkZones(state, nodeId, remaining);
       }
     }
-    setIntent(state, member, intent);
+    boolean keepsZoneSpread =
+        !allowsZoneMajority
+            && state.getHeader().getFeatureLevel() >= ZONE_SPREAD_FEATURE_LEVEL
+            && (member.getIntent() == Member.Intent.SERVE || member.getKeepsZoneSpread());
+    setIntent(state, member.toBuilder().setKeepsZoneSpread(keepsZoneSpread).build(), intent);
   }
 
   /** Returns the state of a member that sends heartbeats. */
@@ -112,7 +117,12 @@ public final class Membership {
     for (Group group : state.getLiveGroups()) {
       for (ReplicaId replica : group.getTarget().getReplicasList()) {
         if (replica.getNodeId() == nodeId
-            && layout.selectNode(group.getGroupId(), ReplicaLayout.getPeers(group, replica))
+            && layout.selectNode(
+                    group.getGroupId(),
+                    ReplicaLayout.getPeers(group, replica),
+                    node ->
+                        layout.canStoreReplica(node, group.getGroupId())
+                            && layout.permitsZone(group, replica, node))
                 == null) {
           groupIds.add(group.getGroupId());
         }

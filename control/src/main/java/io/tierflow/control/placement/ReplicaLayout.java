@@ -156,6 +156,17 @@ final class ReplicaLayout {
     return Zones.isSpread(replicas.stream().map(replica -> getNode(replica).member).toList());
   }
 
+  /** Returns false if {@code replica} must not move to the zone of {@code destination}. */
+  boolean permitsZone(Group group, ReplicaId replica, Node destination) {
+    if (!getNode(replica).member.getKeepsZoneSpread()
+        || !isSpread(group.getTarget().getReplicasList())) {
+      return true;
+    }
+    List<ReplicaId> replicas = getPeers(group, replica);
+    replicas.add(createNextReplica(group, destination));
+    return isSpread(replicas);
+  }
+
   /**
    * Returns the best node to join {@code peers}: by zone first, then by replica count. Among equal
    * nodes the emptiest zone wins, so that the last idle nodes are not all in one zone.

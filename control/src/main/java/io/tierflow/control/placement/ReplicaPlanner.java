@@ -142,7 +142,10 @@ public final class ReplicaPlanner {
           layout.selectNode(
               group.getGroupId(),
               ReplicaLayout.getPeers(group, replica),
-              node -> canReplace(source, node, group.getGroupId()));
+              node ->
+                  canReplace(source, node, group.getGroupId())
+                      && (layout.permitsZone(group, replica, node)
+                          || isNodeDead.test(source.getNodeId())));
       if (destination == null || destination.incomingGroupIds.size() >= MAX_REPAIRS_PER_NODE) {
         continue;
       }

@@ -86,6 +86,50 @@ class ZonePlacementTest {
     removeNode(state, 3, false);
   }
 
+  @ParameterizedTest
+  @CsvSource({"joining, false", "full, false", "failed, false", "joining, true"})
+  void removalWaitsUntilItsZoneCanTakeTheReplicas(String successorState, boolean allowsZoneMajority)
+      throws RefusalException {
+    ClusterState state = createState("abcab", 4, 3);
+    state.editHeader().setFeatureLevel(5);
+    if (successorState.equals("joining")) {
+      Membership.addNode(state, 5, "host:1");
+    } else {
+      state.putMember(
+          createMember(5, 'c').toBuilder()
+              .setDiskNearlyFull(successorState.equals("full"))
+              .build());
+    }
+    removeNode(state, 2, false);
+    if (successorState.equals("failed")) {
+      markDown(state, 5);
+    }
+
+    runUntilStable(state);
+    assertThat(state.getLiveGroups()).allMatch(group -> getHostIds(group).contains(2));
+    assertThat(Membership.findUnmovableGroupIds(state, statistics, 2)).hasSize(5);
+
+    if (allowsZoneMajority) {
+      removeNode(state, 2, true);
+    } else {
+      state.putMember(createMember(5, 'c'));
+    }
+    runUntilStable(state);
+    assertThat(state.getLivePartitions()).noneMatch(group -> getHostIds(group).contains(2));
+    assertThat(state.getLiveGroups())
+        .allMatch(group -> allowsZoneMajority || getHostIds(group).contains(5));
+  }
+
+  @Test
+  void removalStoresNoNewFieldBelowFeatureLevel5() throws RefusalException {
+    ClusterState state = createState("abcabc", 1, 3);
+    state.editHeader().setFeatureLevel(4);
+
+    removeNode(state, 2, false);
+
+    assertThat(state.findMember(2).getKeepsZoneSpread()).isFalse();
+  }
+
   @Test
   void removalIsRefusedWhileTheOtherNodeOfItsZoneIsDown() throws RefusalException {
     ClusterState state = createState("abcabc", 6, 3);
