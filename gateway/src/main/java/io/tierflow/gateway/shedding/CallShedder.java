@@ -1,5 +1,6 @@
 package io.tierflow.gateway.shedding;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.CodedInputStream;
@@ -10,6 +11,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.routing.AdmissionGates;
 import io.tierflow.gateway.routing.RoutingFailures;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class CallShedder {
   private static final Status OVERLOAD_REFUSAL = createStatus(RoutingFailures.OVERLOADED);
   private static final Status SIZE_REFUSAL = createStatus(RoutingFailures.TOO_MANY_LARGE_CALLS);
+
+  private static final long PROBE_INTERVAL_MILLIS = 10;
 
   /** A compression flag and a length precede each message. */
   private static final int MESSAGE_PREFIX_BYTES = 5;
@@ -45,10 +49,13 @@ public final class CallShedder {
 
   private final AdmissionGates gates;
   private final LongConsumer pingSender;
+  private final Channel channel;
   private final ConnectionDelay delay = new ConnectionDelay(System.nanoTime());
+  private boolean isProbing;
 
-  /** {@code pingSender} sends a PING with the given payload. */
-  public CallShedder(AdmissionGates gates, LongConsumer pingSender) {
+  /** {@code pingSender} sends a PING with the given payload on {@code channel}. */
+  public CallShedder(AdmissionGates gates, Channel channel, LongConsumer pingSender) {
+    this.channel = channel;
     this.gates = gates;
     this.pingSender = pingSender;
   }
@@ -68,8 +75,28 @@ public final class CallShedder {
     long sentNanos = nowNanos - delay.getDelayNanos(nowNanos);
     if (kind != CallKind.OTHER && delay.countCall(nowNanos)) {
       pingSender.accept(nowNanos);
+      if (!isProbing) {
+        isProbing = true;
+        scheduleProbe();
+      }
     }
     return sentNanos;
+  }
+
+  /** The event loop has read {@code byteCount} bytes from the connection in one iteration. */
+  public void recordRead(long byteCount) {
+    delay.recordRead(byteCount, System.nanoTime());
+  }
+
+  private void scheduleProbe() {
+    var _ = channel.eventLoop().schedule(this::probeSocket, PROBE_INTERVAL_MILLIS, MILLISECONDS);
+  }
+
+  private void probeSocket() {
+    isProbing = delay.probeSocket(System.nanoTime()) && channel.isActive();
+    if (isProbing) {
+      scheduleProbe();
+    }
   }
 
   /** Returns false if {@code payload} is not that of an open PING. */

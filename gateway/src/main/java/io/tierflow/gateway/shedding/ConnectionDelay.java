@@ -10,7 +10,8 @@ import java.util.Queue;
  * Measures how long requests wait in the buffers of one connection. gRPC sends a timeout, not a
  * deadline, so a request that has waited there for seconds looks new. A client acknowledges a PING
  * behind everything that it has written, so whatever is read before the acknowledgement is at least
- * as old as the PING, less a round trip.
+ * as old as the PING, less a round trip. A PING that is slow on its way to the client looks the
+ * same, so no request counts as older than the last time at which the socket was empty.
  */
 final class ConnectionDelay {
   /** A connection with fewer calls than this per PING interval gets fewer PINGs. */
@@ -28,6 +29,9 @@ final class ConnectionDelay {
 
   private static final long OVERLOAD_DURATION_NANOS = SECONDS.toNanos(1);
 
+  /** A client with a backlog fills the receive window, which is several times as large. */
+  private static final int MIN_BACKLOG_READ_BYTES = 16 << 10;
+
   private final Queue<Long> openPingNanos = new ArrayDeque<>(0);
   private long lastPingNanos;
   private int callsSincePing;
@@ -35,11 +39,36 @@ final class ConnectionDelay {
   private long lastPromptCallNanos;
   private long peakDelayNanos;
   private long overloadEndNanos;
+  private long lastEmptyNanos;
+  private long lastProbeNanos;
+  private boolean hasReadSinceProbe;
 
   ConnectionDelay(long nowNanos) {
     lastPingNanos = nowNanos;
     lastPromptCallNanos = nowNanos;
     overloadEndNanos = nowNanos;
+    lastEmptyNanos = nowNanos;
+  }
+
+  /** The event loop has read {@code byteCount} bytes from the socket in one iteration. */
+  void recordRead(long byteCount, long nowNanos) {
+    hasReadSinceProbe = true;
+    if (byteCount < MIN_BACKLOG_READ_BYTES) {
+      lastEmptyNanos = nowNanos;
+    }
+  }
+
+  /**
+   * Call from timers, between which the event loop polls the socket. The first one follows a read.
+   * Returns whether a further one is needed.
+   */
+  boolean probeSocket(long nowNanos) {
+    if (!hasReadSinceProbe) {
+      lastEmptyNanos = lastProbeNanos;
+    }
+    hasReadSinceProbe = false;
+    lastProbeNanos = nowNanos;
+    return !openPingNanos.isEmpty();
   }
 
   /** Counts a call. Returns whether to send a PING that carries {@code nowNanos}. */
@@ -70,7 +99,9 @@ final class ConnectionDelay {
   long getDelayNanos(long nowNanos) {
     Long oldestNanos = openPingNanos.peek();
     long roundTripNanos = minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
-    return oldestNanos == null ? 0 : Math.max(0, nowNanos - oldestNanos - roundTripNanos);
+    return oldestNanos == null
+        ? 0
+        : Math.max(0, Math.min(nowNanos - oldestNanos - roundTripNanos, nowNanos - lastEmptyNanos));
   }
 
   /** Lowers the limit of {@link #isTooLate} for a while. */

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One connection in steps of 1 ms. The server reads 20 calls a step, or refuses ten times as many.
@@ -57,6 +59,35 @@ class ConnectionDelayTest {
     assertThat(refusalCount).isZero();
   }
 
+  /** The node reads each call at once, and the PINGs reach the client 2.5 s late. */
+  @ParameterizedTest
+  @CsvSource({"3, 1, 150", "1, 20, 150", "1000, 200, 150", "25, 1, 100000"})
+  void slowResponsesRefuseNoCall(int intervalMillis, int callCount, int callBytes) {
+    Queue<Long> pingNanos = new ArrayDeque<>();
+    for (; millis < 30_000; millis++) {
+      long nowNanos = MILLISECONDS.toNanos(millis);
+      long responseNanos = MILLISECONDS.toNanos(millis < 10_000 ? 0 : 2_500);
+      while (!pingNanos.isEmpty() && pingNanos.peek() + responseNanos <= nowNanos) {
+        delay.acknowledgePing(pingNanos.remove(), nowNanos);
+      }
+      if (millis % intervalMillis == 0) {
+        for (int count = 0; count < callCount; count++) {
+          assertThat(
+                  delay.isTooLate(
+                      delay.getDelayNanos(nowNanos), MILLISECONDS.toNanos(10_000), nowNanos))
+              .isFalse();
+          if (delay.countCall(nowNanos)) {
+            pingNanos.add(nowNanos);
+          }
+        }
+        delay.recordRead((long) callCount * callBytes, nowNanos);
+      }
+      if (millis % 10 == 0) {
+        delay.probeSocket(nowNanos);
+      }
+    }
+  }
+
   private void runConnection(int durationMillis, IntUnaryOperator getCallCount) {
     for (int endMillis = millis + durationMillis; millis < endMillis; millis++) {
       long nowNanos = MILLISECONDS.toNanos(millis);
@@ -66,6 +97,8 @@ class ConnectionDelayTest {
       for (int budget = BUDGET_PER_MILLISECOND; budget > 0 && !socket.isEmpty(); ) {
         budget -= readFrame(socket.remove(), nowNanos);
       }
+      delay.recordRead(socket.isEmpty() ? 1_000 : 128 << 10, nowNanos);
+      delay.probeSocket(nowNanos);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tierflow.gateway.grpc.transport;
 
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -59,15 +60,12 @@ final class CallDispatcher extends Http2FrameAdapter {
   private int unsentRefusalCount;
 
   CallDispatcher(
-      GrpcServer server,
-      GrpcConnection connection,
-      ResponseWriter writer,
-      ClientConnection client) {
+      GrpcServer server, GrpcConnection connection, ResponseWriter writer, Channel channel) {
     this.server = server;
     this.connection = connection;
     this.writer = writer;
-    this.client = client;
-    shedder = new CallShedder(server.gates, connection::sendPing);
+    client = ClientConnection.get(channel);
+    shedder = new CallShedder(server.gates, channel, connection::sendPing);
     callKey = connection.connection().newKey();
     connection
         .connection()

@@ -3,6 +3,7 @@ package io.tierflow.gateway.grpc.transport;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -56,6 +57,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
   private @Nullable Future<?> ticker;
   private @Nullable Future<?> goAwayTimeout;
   private int silentTickCount;
+  private long readByteCount;
 
   private GrpcConnection(
       GrpcServer server,
@@ -65,7 +67,7 @@ final class GrpcConnection extends Http2ConnectionHandler {
       Http2Settings settings) {
     super(decoder, encoder, settings);
     writer = new ResponseWriter(encoder);
-    dispatcher = new CallDispatcher(server, this, writer, ClientConnection.get(channel));
+    dispatcher = new CallDispatcher(server, this, writer, channel);
     decoder.frameListener(dispatcher);
   }
 
@@ -109,8 +111,16 @@ final class GrpcConnection extends Http2ConnectionHandler {
   }
 
   @Override
+  public void channelRead(ChannelHandlerContext readContext, Object message) throws Exception {
+    readByteCount += message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+    super.channelRead(readContext, message);
+  }
+
+  @Override
   public void channelReadComplete(ChannelHandlerContext readContext) throws Exception {
     silentTickCount = 0;
+    dispatcher.shedder.recordRead(readByteCount);
+    readByteCount = 0;
     dispatcher.chargeIncompleteRequests();
     super.channelReadComplete(readContext);
   }
