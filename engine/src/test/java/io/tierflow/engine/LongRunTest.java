@@ -70,6 +70,29 @@ class LongRunTest extends EngineFixture {
   }
 
   @Test
+  void creationsAreRefusedWhileManyOfTheirProcessHaveUnfinishedSteps() {
+    requireDefaultBudget();
+    cluster.missProbability = 0;
+    String script = createScript("sum", "count", "=1", createLoop(false, "", ""));
+    client.deployResource(createProcess(PROCESS, connectItems(START, script, WAIT)));
+    client.deployResource(createProcess("other", connectItems(START, createTask("task"))));
+    String variables = "{'key':'k','items':" + formatRange(1_000) + "}";
+    cluster.pauseTasks();
+    for (int count = 0; count < 32; count++) {
+      client.submitHeldRequest(client.createInstanceRequest(PROCESS, "k", variables));
+    }
+
+    assertThat(
+            client.sendRequest(client.createInstanceRequest(PROCESS, "k", variables)).getStatus())
+        .isEqualTo(Response.Status.OVERLOADED);
+    client.createInstance("other", "k", "{}");
+
+    cluster.resumeTasks();
+    cluster.runFor(5_000);
+    client.createInstance(PROCESS, "k", variables);
+  }
+
+  @Test
   void mergesOfDifferentLoopInstancesAreNoCycle() {
     String instance =
         createNode(
