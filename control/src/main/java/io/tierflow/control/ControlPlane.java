@@ -186,6 +186,13 @@ public final class ControlPlane {
     return copy.isSaveStalled();
   }
 
+  /**
+   * While the log or the state store is stalled, the control leader counts this node as down too.
+   */
+  public void setReplicaStorageStalled(boolean isStalled) {
+    heartbeats.setReplicaStorageStalled(isStalled);
+  }
+
   /** All replicas have caught up, so from now on only a disk that knows this process is current. */
   public void acceptDisk() {
     heartbeats.reportProcess();

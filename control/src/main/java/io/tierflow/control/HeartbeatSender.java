@@ -43,6 +43,7 @@ final class HeartbeatSender {
   private long sentMillis = -INTERVAL_MILLIS;
   private boolean awaitingAnswer;
   private boolean isSuspended;
+  private boolean isReplicaStorageStalled;
 
   HeartbeatSender(ControlChannel channel, MetadataCopy copy, Member localMember) {
     this.channel = channel;
@@ -60,6 +61,10 @@ final class HeartbeatSender {
   /** A heartbeat would record the settings of a node that may not act as accepted. */
   void setSuspended(boolean suspended) {
     isSuspended = suspended;
+  }
+
+  void setReplicaStorageStalled(boolean isStalled) {
+    isReplicaStorageStalled = isStalled;
   }
 
   void setDiskNearlyFull(boolean isNearlyFull) {
@@ -151,7 +156,7 @@ final class HeartbeatSender {
         template
             .clone()
             .setMetadataIndex(copy.getNewest().getIndex())
-            .setIsDiskStalled(copy.isSaveStalled());
+            .setIsDiskStalled(isReplicaStorageStalled || copy.isSaveStalled());
     for (Entry entry : entryByGroup.values()) {
       heartbeat.addReportsBuilder().setReport(entry.report()).setPurgeRound(entry.purgeRound());
     }

@@ -113,11 +113,7 @@ public final class NodeProcess {
     core.setArchiveAccess(
         new ArchiveAccess(
             location -> StoreLocations.openStore(location, System.getenv()), threads.archivePool));
-    core.setFeatureLevelListener(level ->
-        threads.backgroundPool.execute(() -> {
-          directory.raiseVersion(level);
-          knownProcesses.raiseVersion(network, level);
-        }));
+    core.setFeatureLevelListener(level -> raiseFileVersions(knownProcesses, level));
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);
@@ -146,6 +142,13 @@ public final class NodeProcess {
     new LogMonitor(context, core, diskMonitor, directory.getLogStorage()).updateLog();
     monitoring.sampleNode();
     core.startBalancingWorkers(monitoring::isReady);
+  }
+
+  private void raiseFileVersions(KnownProcessFile knownProcesses, int featureLevel) {
+    threads.backgroundPool.execute(() -> {
+      directory.raiseVersion(featureLevel);
+      knownProcesses.raiseVersion(network, featureLevel);
+    });
   }
 
   private static void addDiskMeters(

@@ -83,6 +83,23 @@ class ArbiterTest {
     scenario.finishAndVerify();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaThatWasDemotedForAStalledDiskReplacesALostVoter(boolean stallsLeader) {
+    startCluster(5, 3);
+    Machine stalled = stallsLeader ? nodeA : nodeC;
+    Machine survivor = stallsLeader ? nodeC : nodeA;
+    stalled.getNode().process().setDiskStalled(true);
+    scenario.writeRegister(survivor, registerKey, 1);
+    scenario.runForMillis(20_000);
+    assertThat(getReplica(survivor).voters()).hasSize(2);
+
+    nodeB.stop(Termination.POWER_LOSS);
+    stalled.getNode().process().setDiskStalled(false);
+
+    verifyTakeover(survivor);
+  }
+
   @Test
   void twoDemotedReplicasOfFiveTakeThePlaceOfAThird() {
     startCluster(5, 5);

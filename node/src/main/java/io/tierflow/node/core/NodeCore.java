@@ -90,6 +90,7 @@ public final class NodeCore implements Network.Listener {
   private Supplier<String> indexStallSource = () -> "";
   private IntConsumer featureLevelListener = _ -> {};
   private Runnable surgeListener = () -> {};
+  private int stalledLoopCount;
 
   /** The first of {@code contexts} is the main loop. {@code observer} runs on any of them. */
   public NodeCore(
@@ -117,9 +118,9 @@ public final class NodeCore implements Network.Listener {
     eventReaders =
         new EventReaders(
             context, gateway::getRoutingMetadata, gateway::getLeader, control::submitRequest);
-    SnapshotRateLimiter snapshotRate =
-        new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
-    ReplicaMemory memory = new ReplicaMemory();
+    ReplicaLoop.NodeLimits limits =
+        new ReplicaLoop.NodeLimits(
+            new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond()), new ReplicaMemory());
     List<ReplicaLoop> loops = new ArrayList<>();
     for (LoopContext loopContext : contexts) {
       loops.add(
@@ -128,8 +129,7 @@ public final class NodeCore implements Network.Listener {
               context.loop(),
               settings,
               disk,
-              snapshotRate,
-              memory,
+              limits,
               host ->
                   new WorkflowEngine(
                       host, processes, control.getDeploymentReader(), settings.engine()),
@@ -504,6 +504,12 @@ public final class NodeCore implements Network.Listener {
     @Override
     public void onTakeoverRequired(int groupId, long term) {
       control.getArbiter().requestTakeover(groupId, term);
+    }
+
+    @Override
+    public void onStorageStallChanged(boolean isStalled) {
+      stalledLoopCount += isStalled ? 1 : -1;
+      control.setReplicaStorageStalled(stalledLoopCount > 0);
     }
 
     @Override

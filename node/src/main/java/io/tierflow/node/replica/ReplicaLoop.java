@@ -33,9 +33,15 @@ public final class ReplicaLoop {
     /** See {@link ReplicaObserver#onTakeoverRequired}. */
     void onTakeoverRequired(int groupId, long term);
 
+    /** See {@link ReplicaObserver#onStorageStallChanged}. */
+    void onStorageStallChanged(boolean isStalled);
+
     /** The control replica always runs on the main loop. */
     LeaderSession.Listener onControlSessionStarted(LeaderSession session);
   }
+
+  /** What all loops of a node share. */
+  public record NodeLimits(SnapshotRateLimiter snapshotRate, ReplicaMemory memory) {}
 
   private final LoopContext context;
   private final EventLoop mainLoop;
@@ -48,8 +54,7 @@ public final class ReplicaLoop {
       EventLoop mainLoop,
       CoreSettings settings,
       NodeDisk disk,
-      SnapshotRateLimiter snapshotRate,
-      ReplicaMemory memory,
+      NodeLimits limits,
       Function<EngineHost, Engine> engineFactory,
       PartitionObserver observer,
       Listener listener) {
@@ -71,8 +76,8 @@ public final class ReplicaLoop {
             settings.raft(),
             disk.log(),
             disk.state(),
-            new SnapshotPacer(snapshotRate, partitions.getCopyThrottle()),
-            memory,
+            new SnapshotPacer(limits.snapshotRate(), partitions.getCopyThrottle()),
+            limits.memory(),
             forwarder);
   }
 
@@ -152,6 +157,11 @@ public final class ReplicaLoop {
     @Override
     public void onTakeoverRequired(int groupId, long term) {
       runOnMainLoop(() -> listener.onTakeoverRequired(groupId, term));
+    }
+
+    @Override
+    public void onStorageStallChanged(boolean isStalled) {
+      runOnMainLoop(() -> listener.onStorageStallChanged(isStalled));
     }
 
     @Override

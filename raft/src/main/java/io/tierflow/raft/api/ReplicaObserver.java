@@ -29,6 +29,12 @@ public interface ReplicaObserver {
   /** A local replica needs {@code term} as the takeover term of its group's record. Repeated. */
   default void onTakeoverRequired(int groupId, long term) {}
 
+  /**
+   * The loop's storage has been stalled for a third of the time after which leaders demote its
+   * replicas, or works again.
+   */
+  default void onStorageStallChanged(boolean isStalled) {}
+
   /** A local replica has learned the leader of a term, possibly before that leader's session. */
   void onLeaderLearned(LeaderHint leader);
 }

@@ -19,6 +19,12 @@ final class HostServices {
   /** A state writer may stall for this many times longer than the log, since commits continue. */
   private static final int STATE_WRITER_STALL_FACTOR = 4;
 
+  /**
+   * A demotion follows after 20. It permits a takeover only if the control group has recorded the
+   * node as down by then, which takes 3 s from the report.
+   */
+  private static final int REPORTED_STALL_ELECTION_TIMEOUTS = 6;
+
   final LoopContext context;
   final RaftSettings settings;
   final StateStorage stateStorage;
@@ -39,6 +45,7 @@ final class HostServices {
   NodeHealth health = NodeHealth.HEALTHY;
   ArbiterScope arbiterScope = ArbiterScope.NONE;
   private boolean handingOver;
+  private long stalledTicks;
 
   HostServices(
       LoopContext context,
@@ -80,6 +87,12 @@ final class HostServices {
   void sampleStorageProgress() {
     logStalls.onTick();
     stateWriterStalls.onTick();
+    long reportTicks = REPORTED_STALL_ELECTION_TIMEOUTS * settings.getElectionTicks();
+    boolean wasReported = stalledTicks >= reportTicks;
+    stalledTicks = isStorageStalled() ? stalledTicks + 1 : 0;
+    if (wasReported != (stalledTicks >= reportTicks)) {
+      observer.onStorageStallChanged(!wasReported);
+    }
   }
 
   /** Whether the leaders of this host should move. */
