@@ -178,6 +178,55 @@ class BatchTest extends EngineFixture {
   }
 
   @Test
+  void resolutionOfAnInstanceIncludesTheInstancesThatItHasCalled() {
+    String failing = createTask("a", createMappings("input x=assert(null, false)"));
+    String fork = connectItems(START, createNode("parallelGateway", "fork"), failing);
+    repair.deployProcess("leaf", fork);
+    repair.deployProcess("child", fork, connectItems("fork", createCall("leaf")));
+    long rootKey = deployAndStart("{}", fork, connectItems("fork", createCall("child")));
+    client.createInstance(PROCESS, "k", "{}");
+
+    for (long key : List.of(rootKey, repair.getElementKey(rootKey, "child"))) {
+      BatchDefinition.Builder resolution =
+          select(createCondition(Field.INSTANCE_KEY, Operator.IN, "" + key))
+              .setResolveWithRetries(1);
+      assertOutcome(waitForEnd(createBatch(resolution)), BatchView.State.COMPLETED, 1, 0);
+      assertOutcome(
+          waitForEnd(createBatch(resolution.setIncludesCalledInstances(true))),
+          BatchView.State.COMPLETED,
+          key == rootKey ? 3 : 2,
+          0);
+    }
+  }
+
+  @Test
+  void largeInstanceThatNoAlternativeMatchesIsNoItem() {
+    requireDefaultBudget();
+    deployAndStart(
+        "{'items':" + formatRange(10_001) + "}",
+        connectItems(
+            START,
+            createNode(
+                "userTask",
+                "a",
+                createExtensions("<zeebe:userTask/>"),
+                createLoop(false, "", ""))));
+    BatchDefinition.Builder definition =
+        select(createCondition(Field.HAS_INCIDENT, Operator.IN, "true"));
+    definition.getFilterBuilder().addAlternatives(selectProcess("other").getFilter());
+
+    assertOutcome(
+        waitForEnd(createBatch(definition.setCancel(true))), BatchView.State.COMPLETED, 0, 0);
+  }
+
+  private static String createCall(String processId) {
+    return createNode(
+        "callActivity",
+        "call",
+        createExtensions("<zeebe:calledElement processId='" + processId + "'/>"));
+  }
+
+  @Test
   void filterSelectsByAttributesElementsAndVariables() {
     long first = deployAndStart("{'n':1}", TWO_TASKS);
     repair.deployProcess(PROCESS, TWO_TASKS);

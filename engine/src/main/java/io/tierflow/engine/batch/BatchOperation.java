@@ -138,7 +138,9 @@ final class BatchOperation {
 
   /** Decides without a read. A called instance is cancelled only with its root. */
   boolean mayIncludeKey(Candidate candidate) {
-    return (processKeys.isEmpty() || processKeys.contains(candidate.processKey()))
+    return (processKeys.isEmpty()
+            || definition.getIncludesCalledInstances()
+            || processKeys.contains(candidate.processKey()))
         && (!definition.hasCancel() || candidate.key() == candidate.instance().getInstanceKey());
   }
 
@@ -153,7 +155,7 @@ final class BatchOperation {
         StepQueue.hasStoredSteps(instance)
             || instance.getAttributes().getUndrainedSubscriptionCount() > 0;
     try {
-      return isInStep ? matcher.mayMatchInstance(element.getProcess()) : isMatch(element);
+      return isInStep ? matcher.mayMatchInstance(getFilteredProcess(element)) : isMatch(element);
     } catch (Rejection | LimitExceededException undecided) {
       return true;
     }
@@ -209,12 +211,24 @@ final class BatchOperation {
         : element.isProcess() ? element : null;
   }
 
+  /** Returns the process to which the filter applies: that of {@code element}, or a caller. */
+  private Element getFilteredProcess(Element element) {
+    Element process = element.getProcess();
+    while (definition.getIncludesCalledInstances()
+        && !process.isRoot()
+        && !processKeys.contains(process.getKey())) {
+      process = process.getParent().getProcess();
+    }
+    return process;
+  }
+
   private boolean isMatch(Element element) throws Rejection {
     if (definition.hasMigrate()
         && element.getDefinition().getKey() == definition.getMigrate().getTargetDefinitionKey()) {
       return false;
     }
-    if (!matcher.matchesInstance(element.getProcess(), hasIncidentItems() ? element : null)) {
+    if (!matcher.matchesInstance(
+        getFilteredProcess(element), hasIncidentItems() ? element : null)) {
       return false;
     }
     for (String elementId : selectedIds) {

@@ -75,7 +75,7 @@ final class InstanceMatcher {
    * @param incidentOwner if set, the only element that can satisfy the conditions on an element
    */
   boolean matchesInstance(Element process, @Nullable Element incidentOwner) throws Rejection {
-    if (!satisfiesAll(attributeConditions, process)
+    if (!mayMatchInstance(process)
         || (incidentOwner != null && !satisfiesAll(elementConditions, incidentOwner))) {
       return false;
     }

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.api;
 
 import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.IdempotencyKeys;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.validation.BatchRequests;
@@ -47,7 +48,12 @@ public final class BatchCalls {
               request,
               new CallOptions(
                   Math.max(0, remainingMillis),
-                  request.hasChangeBatch() ? options.idempotencyKey() : null,
+                  request.hasChangeBatch()
+                      ? IdempotencyKeys.scopeBatchKey(
+                          request.getChangeBatch(),
+                          options.idempotencyKey(),
+                          api.getMetadata().getFeatureLevel())
+                      : null,
                   options.isCancelled()),
               onResult);
         },

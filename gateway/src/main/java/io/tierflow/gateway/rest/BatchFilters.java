@@ -15,8 +15,12 @@ import io.tierflow.protocol.schema.InstanceFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** Reads the filter of a batch operation. The methods throw InvalidRequestException. */
+/**
+ * Reads the filter of a batch operation. A dropped condition would select more instances, so one
+ * that is null or empty is refused. The methods throw InvalidRequestException.
+ */
 public final class BatchFilters {
   private static final List<Map.Entry<String, Field>> FIELDS =
       List.of(
@@ -49,11 +53,18 @@ public final class BatchFilters {
   static InstanceFilter takeFilter(JsonBody body) {
     Checks.requireCondition(
         body.hasField("filter"), "filter is required. An empty one selects all instances");
-    JsonBody filter = body.takeFilter();
-    InstanceFilter.Builder parsed = parseConditions(filter);
-    for (JsonBody alternative : filter.takeItems("$or", BatchRequests.MAX_CONDITION_COUNT)) {
-      parsed.addAlternatives(parseConditions(alternative.markAsFilter()));
+    JsonBody filter = body.takeObject("filter");
+    if (!filter.hasAnyField()) {
+      return InstanceFilter.getDefaultInstance();
     }
+    // The Java client sends these lists, and $in, whether or not its caller has set them.
+    boolean hasDefaultLists = Stream.of("$or", "tags", "variables").allMatch(filter::hasField);
+    Checks.requireCondition(hasDefaultLists || !filter.hasEmptyList("$or"), "filter.$or is empty");
+    InstanceFilter.Builder parsed = parseConditions(filter, hasDefaultLists);
+    for (JsonBody alternative : filter.takeItems("$or", BatchRequests.MAX_CONDITION_COUNT)) {
+      parsed.addAlternatives(parseConditions(alternative, hasDefaultLists));
+    }
+    filter.rejectNullFields();
     return parsed.build();
   }
 
@@ -61,14 +72,18 @@ public final class BatchFilters {
     return FilterCondition.newBuilder().setField(field).addValues(value.toString()).build();
   }
 
-  private static InstanceFilter.Builder parseConditions(JsonBody filter) {
+  private static InstanceFilter.Builder parseConditions(JsonBody filter, boolean hasDefaultLists) {
+    Checks.requireCondition(
+        filter.markAsFilter().hasAnyField(),
+        "The filter, or an item of its $or, has no condition. To select all instances, send the filter {} or the state ACTIVE");
     InstanceFilter.Builder parsed = InstanceFilter.newBuilder();
     for (Map.Entry<String, Field> field : FIELDS) {
       parsed.addAllConditions(
           takeConditions(
               filter,
               field.getKey(),
-              FilterCondition.newBuilder().setField(field.getValue()).build()));
+              FilterCondition.newBuilder().setField(field.getValue()).build(),
+              hasDefaultLists));
     }
     for (var flag :
         List.of(
@@ -88,7 +103,8 @@ public final class BatchFilters {
           takeConditions(
               variable,
               "value",
-              FilterCondition.newBuilder().setField(Field.VARIABLE).setVariableName(name).build()));
+              FilterCondition.newBuilder().setField(Field.VARIABLE).setVariableName(name).build(),
+              hasDefaultLists));
     }
     filter.takeAlternatives("tenantId").forEach(Checks::checkTenant);
     Checks.requireCondition(
@@ -98,7 +114,7 @@ public final class BatchFilters {
   }
 
   private static List<FilterCondition> takeConditions(
-      JsonBody filter, String name, FilterCondition prototype) {
+      JsonBody filter, String name, FilterCondition prototype, boolean hasDefaultLists) {
     if (!filter.hasField(name)) {
       return List.of();
     }
@@ -106,6 +122,9 @@ public final class BatchFilters {
       return List.of(createCondition(prototype, Operator.IN, List.of(filter.takeString(name)), 0));
     }
     JsonBody operators = filter.takeObject(name).markAsFilter();
+    Checks.requireCondition(
+        hasDefaultLists || operators.hasField("$eq") || !operators.hasEmptyList("$in"),
+        "The $in of the condition on " + name + " is empty");
     List<FilterCondition> conditions = new ArrayList<>();
     for (SingleOperator single : SingleOperator.ALL) {
       if (operators.hasField(single.name())) {
@@ -119,7 +138,6 @@ public final class BatchFilters {
     }
     for (var list : List.of(entry("$in", Operator.IN), entry("$notIn", Operator.NOT_IN))) {
       List<String> values = operators.takeStrings(list.getKey());
-      // The Java client adds both lists to every condition.
       if (!values.isEmpty()) {
         conditions.add(createCondition(prototype, list.getValue(), values, 0));
       }

@@ -50,7 +50,7 @@ public record BatchRoutes(ClientApi api) {
         createStartRoute(
             "/incident-resolution",
             (_, body) -> parseDefinition(body).setResolveWithRetries(takeRetries(body))),
-        createStartRoute("/{}/incident-resolution", BatchRoutes::parseInstanceResolution),
+        createStartRoute("/{}/incident-resolution", this::parseInstanceResolution),
         createStartRoute(
             "/migration",
             (_, body) ->
@@ -169,9 +169,10 @@ public record BatchRoutes(ClientApi api) {
         .setIsDryRun(body.takeBoolean("dryRun"));
   }
 
-  private static BatchDefinition.Builder parseInstanceResolution(HttpCall call, JsonBody body) {
+  private BatchDefinition.Builder parseInstanceResolution(HttpCall call, JsonBody body) {
     return BatchDefinition.newBuilder()
         .setResolveWithRetries(takeRetries(body))
+        .setIncludesCalledInstances(api.getMetadata().getFeatureLevel() >= 5)
         .setFilter(
             InstanceFilter.newBuilder()
                 .addConditions(

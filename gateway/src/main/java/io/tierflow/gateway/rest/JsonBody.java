@@ -54,6 +54,8 @@ final class JsonBody {
   /** In a filter, an empty value is a condition too. */
   private boolean isFilter;
 
+  private @Nullable String nullFieldName;
+
   JsonBody(byte[] document) {
     this("", document);
   }
@@ -64,6 +66,8 @@ final class JsonBody {
       for (JsonVariable field : JsonDocuments.splitObject(document)) {
         if (field.value()[0] != 'n') {
           unreadFields.put(field.name(), field.value());
+        } else {
+          nullFieldName = field.name();
         }
       }
     } catch (InvalidJsonException e) {
@@ -76,6 +80,10 @@ final class JsonBody {
 
   boolean hasField(String name) {
     return unreadFields.containsKey(name);
+  }
+
+  boolean hasAnyField() {
+    return !unreadFields.isEmpty() || nullFieldName != null;
   }
 
   /** Returns the field's JSON text, which is empty if the field is absent. */
@@ -205,7 +213,7 @@ final class JsonBody {
     return items;
   }
 
-  private boolean hasEmptyList(String name) {
+  boolean hasEmptyList(String name) {
     return hasField(name) && removeWhitespace(requireNonNull(unreadFields.get(name))).equals("[]");
   }
 
@@ -285,6 +293,13 @@ final class JsonBody {
             !isFilter && EMPTY_VALUES.contains(removeWhitespace(value)),
             "The field " + prefix + name + " is not supported"));
     children.forEach(JsonBody::rejectUnreadFields);
+  }
+
+  /** Refuses the request if this object, or one that was taken from it, has a null field. */
+  void rejectNullFields() {
+    Checks.requireCondition(
+        nullFieldName == null, prefix + nullFieldName + " is null. Give it a value, or omit it");
+    children.forEach(JsonBody::rejectNullFields);
   }
 
   private String checkWellFormed(String name, String text) {

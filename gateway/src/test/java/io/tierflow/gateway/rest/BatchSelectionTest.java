@@ -1,0 +1,84 @@
+package io.tierflow.gateway.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.gateway.call.IdempotencyKeys;
+import io.tierflow.gateway.validation.InvalidRequestException;
+import io.tierflow.protocol.schema.BatchChange;
+import io.tierflow.protocol.schema.InstanceFilter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No part of a request that limits the instances of a batch may be dropped. */
+class BatchSelectionTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'processInstanceKey':null}",
+        "{'processDefinitionId':'a','businessId':null}",
+        "{'hasIncident':null}",
+        "{'unknown':null}",
+        "{'tenantId':null}",
+        "{'businessId':{'$eq':null,'$neq':'a'}}",
+        "{'startDate':{'$gt':'2030-01-31T12:00:00Z','$lt':null}}",
+        "{'variables':[{'name':'a','value':{'$exists':true,'$in':null}}]}",
+        "{'$or':null}",
+        "{'$or':[]}",
+        "{'processDefinitionId':'a','$or':[]}",
+        "{'$or':[{}]}",
+        "{'$or':[{'businessId':'a'},{'businessId':null}]}",
+        "{'$or':[{'businessId':'a'},{'tags':[],'variables':[]}]}",
+        "{'tags':[]}",
+        "{'variables':[]}",
+        "{'variables':[],'tags':[],'$or':[]}",
+        "{'variables':[],'tags':[],'$or':[],'businessId':{'$in':[],'$notIn':[]}}",
+        "{'processInstanceKey':{'$in':[],'$notIn':['1']}}",
+        "{'businessId':{'$in':[],'$exists':true}}"
+      })
+  void refusesANullOrEmptyCondition(String filter) {
+    assertThatThrownBy(() -> parseFilter(filter)).isInstanceOf(InvalidRequestException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'processInstanceKey':{'$in':[],'$notIn':['1']},'$or':[] | 'processInstanceKey':{'$neq':1}",
+        "'businessId':{'$like':'a*','$in':[],'$notIn':[]},'$or':[] | 'businessId':{'$like':'a*'}",
+        "'$or':[{'variables':[],'tags':[],'elementId':{'$neq':'x','$in':[]}}] | '$or':[{'elementId':{'$neq':'x'}}]"
+      },
+      quoteCharacter = '`')
+  void ignoresTheUnsetListsOfTheJavaClient(String clientFields, String plainFields) {
+    assertThat(parseFilter("{'variables':[],'tags':[]," + clientFields + "}"))
+        .isEqualTo(parseFilter("{" + plainFields + "}"))
+        .isNotEqualTo(parseFilter("{}"));
+  }
+
+  @Test
+  void idempotencyKeyCoversTheFilterFromLevel5() {
+    BatchChange first = createResolution(1);
+
+    assertThat(IdempotencyKeys.scopeBatchKey(first, "ticket", 5))
+        .isEqualTo(IdempotencyKeys.scopeBatchKey(createResolution(1), "ticket", 5))
+        .isNotEqualTo(IdempotencyKeys.scopeBatchKey(createResolution(2), "ticket", 5))
+        .isNotEqualTo(IdempotencyKeys.scopeBatchKey(first, "other", 5));
+    assertThat(IdempotencyKeys.scopeBatchKey(first, "ticket", 4)).isEqualTo("ticket");
+  }
+
+  private static BatchChange createResolution(long instanceKey) {
+    BatchChange.Builder change = BatchChange.newBuilder();
+    change
+        .getCreateBuilder()
+        .getDefinitionBuilder()
+        .setResolveWithRetries(1)
+        .setFilter(parseFilter("{'processInstanceKey':" + instanceKey + "}"));
+    return change.build();
+  }
+
+  private static InstanceFilter parseFilter(String json) {
+    return BatchFilters.parseFilter(json.replace('\'', '"'));
+  }
+}
