@@ -88,7 +88,7 @@ public final class SimulatedCluster {
             new ReplicaAgreementInvariant(),
             new SlotOwnershipInvariant(),
             new SlotTransferInvariant(),
-            new FeatureLevelInvariant(this::getMaxFeatureLevel),
+            new FeatureLevelInvariant(this::getMaxFeatureLevel, newestMetadata.getFeatureLevel()),
             timeInvariant));
   }
 

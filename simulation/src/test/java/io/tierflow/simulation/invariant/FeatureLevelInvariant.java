@@ -24,10 +24,14 @@ public final class FeatureLevelInvariant implements ClusterObserver {
   private static final ByteString CONTROL_HEADER_KEY = ByteString.copyFrom(new byte[10]);
 
   private final IntSupplier maxBuildLevel;
-  private int clusterLevel = FeatureLevels.SUPPORTED.getMin();
+  private int clusterLevel;
 
-  /** {@code maxBuildLevel} returns the highest level that any machine's build supports. */
-  public FeatureLevelInvariant(IntSupplier maxBuildLevel) {
+  /**
+   * {@code maxBuildLevel} returns the highest level that any machine's build supports. {@code
+   * initialLevel} is that of the machines' disks, or 0.
+   */
+  public FeatureLevelInvariant(IntSupplier maxBuildLevel, int initialLevel) {
+    clusterLevel = Math.max(FeatureLevels.SUPPORTED.getMin(), initialLevel);
     this.maxBuildLevel = maxBuildLevel;
   }
 
