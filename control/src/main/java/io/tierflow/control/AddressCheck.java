@@ -13,7 +13,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a node from acting while its settings contradict the recorded addresses: its own cluster
  * address, or an entry of a changed {@code members}. The local metadata may predate a move, so the
- * node asks for a newer version, and exits if none resolves the conflict.
+ * node asks for a newer version, and exits if none resolves the conflict. An entry with a member's
+ * former address is outdated unless the member has moved back, so it is a conflict only until a
+ * peer has answered, or for the timeout.
  */
 final class AddressCheck {
   private static final Logger LOG = LoggerFactory.getLogger(AddressCheck.class);
@@ -32,6 +34,8 @@ final class AddressCheck {
 
   private boolean isMembersSettingAccepted;
   private long deadlineMillis;
+  private boolean hasProbeReply;
+  private boolean acceptsFormerAddresses;
 
   AddressCheck(
       ControlChannel channel,
@@ -73,6 +77,24 @@ final class AddressCheck {
     return found.isEmpty();
   }
 
+  void onProbeReply() {
+    hasProbeReply = true;
+  }
+
+  /** Call before {@link #onTick}. Returns whether it has ended a conflict with {@code newest}. */
+  boolean tryAcceptFormerAddresses(Metadata newest) {
+    if (conflict.isEmpty()
+        || acceptsFormerAddresses
+        || (!hasProbeReply && channel.getNowMillis() < deadlineMillis)) {
+      return false;
+    }
+    acceptsFormerAddresses = true;
+    Map<Integer, String> recordedAddresses = getRecordedAddresses(newest);
+    recordedAddresses.keySet().retainAll(conflictingAddresses.keySet());
+    recordedAddresses.forEach(channel::setPeerAddress);
+    return checkMetadata(newest);
+  }
+
   /**
    * @throws IdentityConflictException if a conflict has lasted for the timeout
    */
@@ -106,7 +128,9 @@ final class AddressCheck {
         String configured = configuredAddresses.get(member.getNodeId());
         if (member.getNodeId() != nodeId
             && configured != null
-            && !configured.equals(member.getClusterAddress())) {
+            && !configured.equals(member.getClusterAddress())
+            && !(acceptsFormerAddresses
+                && member.getFormerClusterAddressesList().contains(configured))) {
           conflictingAddresses.put(member.getNodeId(), configured);
         }
       }

@@ -286,6 +286,11 @@ public final class ControlPlane {
       return;
     }
     onLeaderHint(Groups.getLeader(copy.getNewest().getGroups(CONTROL_GROUP_ID)));
+    // Otherwise the newest version is still to be published.
+    if (addressCheck.tryAcceptFormerAddresses(copy.getNewest())
+        && copy.getPublished().getIndex() == copy.getNewest().getIndex()) {
+      listener.accept(copy.getPublished());
+    }
     addressCheck.onTick();
     heartbeats.setSuspended(addressCheck.hasConflict());
     if (heartbeats.onTick()) {
@@ -312,6 +317,9 @@ public final class ControlPlane {
 
   private void dispatchMessage(int fromNodeId, ControlMessage message) {
     copy.acceptSnapshot(message.getProbeReply().getSnapshot());
+    if (message.getProbeReply().getInitialized()) {
+      addressCheck.onProbeReply();
+    }
     boolean isRequest =
         message.hasHeartbeat() || message.hasCall() || message.hasFetchDeployments();
     if (!isRequest && !historyFilter.acceptSender(fromNodeId)) {

@@ -81,6 +81,7 @@ final class MemberMonitor {
                 member.getIsStandalone()
                     || (heartbeat.getMember().getIsStandalone() && state.getMembers().size() == 1))
             .setState(member.getState())
+            .addAllFormerClusterAddresses(member.getFormerClusterAddressesList())
             .setIntent(member.getIntent())
             .setKeepsZoneSpread(member.getKeepsZoneSpread())
             .setDowntimeMillis(member.getDowntimeMillis())

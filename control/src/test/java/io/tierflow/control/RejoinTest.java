@@ -3,10 +3,12 @@ package io.tierflow.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.control.placement.Membership;
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Member;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -113,9 +115,7 @@ class RejoinTest {
         .hasMessageContaining("'members' was changed to contain {2=other:1}");
   }
 
-  /** See journal/bugs/moved-node-stops-peer-restarts.md. */
   @Test
-  @ExpectedFailure(message = "'members' was changed to contain {1=node1:1}")
   void changedMembersMayNameAFormerAddressOfAMovedMember() {
     TestCluster cluster = startCluster(3);
     addNodes(cluster, 1);
@@ -136,6 +136,44 @@ class RejoinTest {
 
     assertThat(cluster.isSettled()).isTrue();
     assertThat(findMember(cluster, 1).getClusterAddress()).isEqualTo("second:1");
+  }
+
+  @Test
+  void nodeThatWasDownFindsPeersThatHaveMovedBackToFormerAddresses() {
+    TestCluster cluster = startCluster(3);
+    addNodes(cluster, 1);
+    Map<Integer, String> members = Map.of(0, "node0:1", 1, "node1:1", 2, "node2:1", 3, "node3:1");
+    TestNode node = cluster.nodes.get(3);
+    for (String host : List.of("moved", "node")) {
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        stopNode(cluster, cluster.nodes.get(nodeId));
+        cluster.expectOk(createMove(nodeId, host + nodeId + ":1"));
+        restartNode(
+            cluster.nodes.get(nodeId), host + nodeId + ":1", Map.of(nodeId, host + nodeId + ":1"));
+        cluster.runSeconds(5);
+        cluster.waitUntilSettled();
+      }
+      if (node.isAlive()) {
+        stopNode(cluster, node);
+        cluster.runSeconds(15);
+      }
+    }
+
+    restartNode(node, "node3:1", members);
+    cluster.runSeconds(15);
+
+    assertThat(findMember(cluster, 3).getState()).isEqualTo(Member.State.UP);
+  }
+
+  @Test
+  void moveRecordsNoFormerAddressBelowFeatureLevel5() throws RefusalException {
+    ClusterState state =
+        new ClusterState(startCluster(3).getMetadata().toBuilder().setFeatureLevel(4).build());
+    state.putMember(state.findMember(1).toBuilder().setState(Member.State.DOWN).build());
+
+    Membership.moveNode(state, 1, "moved:1");
+
+    assertThat(state.findMember(1).getFormerClusterAddressesList()).isEmpty();
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
 public final class Membership {
   private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]{1,255}:[1-9]\\d{0,4}");
   private static final int MAX_PORT = 65_535;
+  private static final int MAX_FORMER_ADDRESS_COUNT = 4;
+  private static final int FORMER_ADDRESS_FEATURE_LEVEL = 5;
   private static final int ZONE_SPREAD_FEATURE_LEVEL = 5;
 
   private Membership() {}
@@ -66,7 +68,20 @@ public final class Membership {
           "node %d is up at %s; stop it, and wait until 'tierflow status' shows it DOWN"
               .formatted(nodeId, member.getClusterAddress()));
     }
-    state.putMember(member.toBuilder().setClusterAddress(clusterAddress).build());
+    List<String> formerAddresses = new ArrayList<>(member.getFormerClusterAddressesList());
+    if (state.getHeader().getFeatureLevel() >= FORMER_ADDRESS_FEATURE_LEVEL) {
+      formerAddresses.remove(clusterAddress);
+      formerAddresses.add(member.getClusterAddress());
+    }
+    if (formerAddresses.size() > MAX_FORMER_ADDRESS_COUNT) {
+      formerAddresses.removeFirst();
+    }
+    state.putMember(
+        member.toBuilder()
+            .setClusterAddress(clusterAddress)
+            .clearFormerClusterAddresses()
+            .addAllFormerClusterAddresses(formerAddresses)
+            .build());
   }
 
   /** {@code intent} is DRAIN or REMOVE. */
