@@ -105,7 +105,9 @@ public final class DataDirectory implements AutoCloseable {
       DiskSpace diskSpace = directory.getStateStorage().getDiskSpace();
       directory
           .getLogStorage()
-          .limitToDiskSpace(() -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE));
+          .limitToDiskSpace(
+              () -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE),
+              diskSpace.getMinFreeBytes() / 4);
       return directory;
     } catch (RuntimeException e) {
       if (tokenFile != null) {

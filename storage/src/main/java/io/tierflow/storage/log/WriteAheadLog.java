@@ -133,9 +133,11 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   }
 
   /**
-   * {@code availableBytes} returns the disk space that nothing else needs. It runs on the writer.
+   * {@code availableBytes} returns the disk space that nothing else needs. It runs on the writer. A
+   * lack of space does not shorten the log below {@code minBytes}.
    */
-  public void limitToDiskSpace(LongSupplier availableBytes) {
+  public void limitToDiskSpace(LongSupplier availableBytes, long minBytes) {
+    retention.minBytes = minBytes;
     retention.availableBytes = availableBytes;
   }
 
