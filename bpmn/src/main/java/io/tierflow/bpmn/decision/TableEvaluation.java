@@ -5,6 +5,8 @@ import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.tierflow.bpmn.expression.FeelSession;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.camunda.bpm.model.dmn.HitPolicy;
@@ -20,6 +22,8 @@ import org.camunda.feel.syntaxtree.Val;
 import org.camunda.feel.syntaxtree.ValBoolean;
 import org.camunda.feel.syntaxtree.ValNull$;
 import org.jspecify.annotations.Nullable;
+import scala.Function2;
+import scala.Option;
 import scala.collection.Iterator;
 import scala.collection.immutable.HashMap;
 import scala.collection.immutable.List$;
@@ -31,7 +35,8 @@ import scala.util.Right;
 /**
  * One evaluation of a decision table. It selects the matching rules itself, because the library
  * takes time quadratic in the number of rules for that. The library computes the outputs and
- * applies the hit policy to a table of only those rules.
+ * applies the hit policy to a table of only those rules. Its order of priorities is wrong for most
+ * output values, so it gets the rules in their order, and no output values.
  */
 final class TableEvaluation {
   private static final int MAX_NAMED_RULE_COUNT = 10;
@@ -106,32 +111,87 @@ final class TableEvaluation {
 
   private Either<Failure, Val> applyHitPolicy(EvalContext context) {
     chargeHitPolicy();
+    Either<Failure, Val> result =
+        evaluateRules(
+            matches,
+            context,
+            (expression, scope) -> {
+              Either<Failure, Val> output =
+                  DecisionEvaluation.evaluateValue(session, expression, scope);
+              if (output instanceof Right<Failure, Val> value) {
+                addOutput(value.value());
+              }
+              return output;
+            });
+    if (result.isRight() && hasPriorities() && matches.size() > 1) {
+      result = applyPriorities(context);
+    }
+    return result instanceof Left<Failure, Val> failure && !matches.isEmpty()
+        ? new Left<>(new Failure(describeMatches() + ": " + failure.value().message()))
+        : result;
+  }
+
+  private Either<Failure, Val> evaluateRules(
+      List<Match> orderedMatches,
+      EvalContext context,
+      Function2<ParsedExpression, EvalContext, Either<Failure, Val>> outputEvaluator) {
     List<ParsedRule> rules =
-        matches.stream()
+        orderedMatches.stream()
             .map(Match::rule)
             .map(rule -> new ParsedRule(rule.id(), List$.MODULE$.empty(), rule.outputEntries()))
             .toList();
-    DecisionTableEvaluator evaluator =
-        new DecisionTableEvaluator((expression, scope) -> {
-          Either<Failure, Val> result =
-              DecisionEvaluation.evaluateValue(session, expression, scope);
-          if (result instanceof Right<Failure, Val> value) {
-            addOutput(value.value());
-          }
-          return result;
-        });
-    Either<Failure, Val> result =
-        evaluator.eval(
+    return new DecisionTableEvaluator(outputEvaluator)
+        .eval(
             new ParsedDecisionTable(
                 List$.MODULE$.empty(),
-                table.outputs(),
+                hasPriorities() ? removeOutputValues() : table.outputs(),
                 asScala(rules),
                 table.hitPolicy(),
                 table.aggregation()),
             context);
-    return result instanceof Left<Failure, Val> failure && !matches.isEmpty()
-        ? new Left<>(new Failure(describeMatches() + ": " + failure.value().message()))
-        : result;
+  }
+
+  private boolean hasPriorities() {
+    return table.hitPolicy() == HitPolicy.PRIORITY || table.hitPolicy() == HitPolicy.OUTPUT_ORDER;
+  }
+
+  private scala.collection.immutable.Iterable<ParsedOutput> removeOutputValues() {
+    List<ParsedOutput> outputs = new ArrayList<>();
+    for (ParsedOutput output : asJava(table.outputs())) {
+      outputs.add(
+          new ParsedOutput(
+              output.id(), output.name(), output.label(), Option.empty(), output.defaultValue()));
+    }
+    return asScala(outputs).toList();
+  }
+
+  /** Sorts the matches by their {@link #outputValues}, from the left column to the right. */
+  private Either<Failure, Val> applyPriorities(EvalContext context) {
+    record RankedMatch(Match match, List<Val> values, int[] ranks) {}
+    List<OutputPriorities> columns = new ArrayList<>();
+    for (ParsedOutput output : asJava(table.outputs())) {
+      columns.add(new OutputPriorities(output.value().getOrElse(() -> "")));
+    }
+    if (!columns.stream().allMatch(OutputPriorities::hasOnlyLiterals)) {
+      return new Left<>(
+          new Failure("only strings, numbers and booleans as output values give a priority"));
+    }
+    List<RankedMatch> ranked = new ArrayList<>();
+    int offset = 0;
+    for (Match match : matches) {
+      int[] ranks = new int[Math.min(columns.size(), match.rule().outputEntries().size())];
+      List<Val> values = outputValues.subList(offset, offset + ranks.length);
+      Arrays.setAll(ranks, column -> columns.get(column).getRank(values.get(column)));
+      ranked.add(new RankedMatch(match, values, ranks));
+      offset += ranks.length;
+    }
+    ranked.sort(Comparator.comparing(RankedMatch::ranks, Arrays::compare));
+    java.util.Iterator<Val> sortedValues =
+        ranked.stream().flatMap(each -> each.values().stream()).iterator();
+    return evaluateRules(
+        ranked.stream().map(RankedMatch::match).toList(),
+        context,
+        (_, _) -> new Right<>(sortedValues.next()));
   }
 
   /** These two policies compare several matches, and print them if they fail. */
@@ -149,7 +209,7 @@ final class TableEvaluation {
     for (int count = 0; count <= matches.size(); count++) {
       DecisionEvaluation.chargeList(session, table.outputs().size());
     }
-    if (table.hitPolicy() == HitPolicy.PRIORITY || table.hitPolicy() == HitPolicy.OUTPUT_ORDER) {
+    if (hasPriorities()) {
       long comparisonCount =
           (long) matches.size() * (Integer.SIZE - Integer.numberOfLeadingZeros(matches.size()));
       for (ParsedOutput output : asJava(table.outputs())) {

@@ -1,0 +1,109 @@
+package io.tierflow.bpmn.decision;
+
+import static io.tierflow.bpmn.decision.Decisions.createDecision;
+import static io.tierflow.bpmn.decision.Decisions.createDocument;
+import static io.tierflow.bpmn.decision.Decisions.createTable;
+import static io.tierflow.bpmn.decision.Decisions.wrapText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A table with priorities equals one in rule order whose rules are sorted by hand. */
+class OutputPriorityTest {
+  private static final List<String> VALUES =
+      List.of(
+          "\"A\"",
+          "\"AA\"",
+          "\"Decline, fraud\"",
+          "\"Don't ship\"",
+          "\"a \\\"b\\\", c\"",
+          "\"\"",
+          "\"1\"",
+          "true",
+          "false",
+          "null",
+          "1",
+          "1.50",
+          "-2",
+          "10",
+          "100");
+
+  @Test
+  void randomTablesEqualTheirSortedRules() throws Exception {
+    Random random = new Random(1);
+    for (int count = 0; count < 40; count++) {
+      List<String> first = chooseOutputValues(random);
+      List<String> second = random.nextInt(4) == 0 ? List.of() : chooseOutputValues(random);
+      List<String> outputs = List.of(createOutput("a", first), createOutput("b", second));
+      List<List<String>> rules =
+          Stream.generate(() -> List.of(chooseValue(random), chooseValue(random)))
+              .limit(1 + random.nextInt(12))
+              .toList();
+      List<List<String>> sortedRules =
+          rules.stream()
+              .sorted(
+                  Comparator.comparing((List<String> rule) -> getRank(first, rule.getFirst()))
+                      .thenComparing(rule -> getRank(second, rule.getLast())))
+              .toList();
+
+      assertThat(evaluateTable("OUTPUT ORDER", outputs, rules))
+          .isEqualTo(evaluateTable("RULE ORDER", outputs, sortedRules))
+          .contains("\"a\":");
+      assertThat(evaluateTable("PRIORITY", outputs, rules))
+          .isEqualTo(evaluateTable("FIRST", outputs, sortedRules));
+    }
+  }
+
+  @Test
+  void outputValuesThatAreNoLiteralsFailTheTable() throws Exception {
+    List<String> outputs = List.of(createOutput("a", List.of("[5..9]", "<5")));
+
+    assertThat(evaluateTable("PRIORITY", outputs, List.of(List.of("1"), List.of("7"))))
+        .contains("only strings, numbers and booleans");
+  }
+
+  private static int getRank(List<String> outputValues, String value) {
+    return outputValues.contains(value) ? outputValues.indexOf(value) : VALUES.size();
+  }
+
+  private static String chooseValue(Random random) {
+    return VALUES.get(random.nextInt(VALUES.size()));
+  }
+
+  private static List<String> chooseOutputValues(Random random) {
+    List<String> values = new ArrayList<>(VALUES);
+    Collections.shuffle(values, random);
+    return values.subList(random.nextInt(4), values.size());
+  }
+
+  private static String createOutput(String name, List<String> values) {
+    return "<output name='%s'>%s</output>"
+        .formatted(
+            name, values.isEmpty() ? "" : wrapText("outputValues", String.join(", ", values)));
+  }
+
+  private static String evaluateTable(String policy, List<String> outputs, List<List<String>> rules)
+      throws Exception {
+    String table =
+        createTable(
+            "hitPolicy='" + policy + "'",
+            List.of("1"),
+            outputs,
+            rules.stream().map(rule -> "-|" + String.join("|", rule)).toList());
+    DecisionResult result =
+        Decisions.compileDocument(createDocument(createDecision("d", table)))
+            .decisionsById()
+            .get("d")
+            .traceEvaluation(Decisions.createLookup("{}"), 0);
+    return result.failure() == null
+        ? new String(result.outputJson(), UTF_8)
+        : result.failure().message();
+  }
+}
