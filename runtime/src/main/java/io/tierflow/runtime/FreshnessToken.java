@@ -74,6 +74,12 @@ public final class FreshnessToken {
     return locationId;
   }
 
+  /** A release without tokens has run on the disk, possibly after the process of this token. */
+  public void forgetEarlierProcesses() {
+    writeField(Field.ID, 0);
+    writeField(Field.LOST_ID, 0);
+  }
+
   /** The files are a copy, which a process on another machine may have outlived. */
   public void distrustDisk() {
     isDiskDistrusted = true;

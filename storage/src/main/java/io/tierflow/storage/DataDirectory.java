@@ -94,6 +94,7 @@ public final class DataDirectory implements AutoCloseable {
               nodeId,
               settings,
               soleReplicaFinder,
+              token,
               (files, diskId) ->
                   WriteAheadLog.open(
                       files, logWriter, readPool, backgroundPool, settings.log(), diskId, token));

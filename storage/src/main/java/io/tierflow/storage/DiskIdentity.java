@@ -43,10 +43,14 @@ public record DiskIdentity(int nodeId, long diskId) {
    * refuse it. All older files stay readable, so only the identity is replaced, atomically.
    */
   public void raiseVersion(FileStore files, int featureLevel) {
-    if (readContents(files).getInt(0) < featureLevel) {
+    if (readVersion(files) < featureLevel) {
       writeFile(files, TEMPORARY_FILE_NAME, featureLevel);
       commitFile(files);
     }
+  }
+
+  static int readVersion(FileStore files) {
+    return readContents(files).getInt(0);
   }
 
   /** Begins the initialisation of a disk, which {@link #commitFile} ends. */

@@ -4,6 +4,7 @@ import static io.tierflow.storage.disk.DiskFileStore.callIo;
 
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.log.WriteAheadLog;
@@ -31,8 +32,10 @@ record DiskOpener(
     int nodeId,
     StorageSettings settings,
     SoleReplicas.Finder soleReplicaFinder,
+    FreshnessToken token,
     BiFunction<FileStore, Long, WriteAheadLog> logOpener) {
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
+  private static final int FIRST_VERSION_WITH_TOKEN = 4;
   static final String DISK = "disk";
   private static final String LOG_FILES = "log";
   private static final String QUARANTINE = "quarantine";
@@ -157,6 +160,9 @@ record DiskOpener(
               new DiskFileStore(logDirectory), settings.log(), identity.diskId());
       DatabaseOpener.checkDatabase(
           directory.resolve(STATE), settings.state(), soleReplicas.includesGroup(), baseIndexes);
+    }
+    if (DiskIdentity.readVersion(new DiskFileStore(directory)) < FIRST_VERSION_WITH_TOKEN) {
+      token.forgetEarlierProcesses();
     }
     identity.raiseVersion(new DiskFileStore(directory), FeatureLevels.SUPPORTED.getMin());
     return openParts(

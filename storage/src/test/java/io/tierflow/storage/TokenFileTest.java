@@ -4,19 +4,25 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenFileTest {
   @TempDir Path root;
@@ -101,6 +107,22 @@ class TokenFileTest {
     assertThat(startNode("a")).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void restoredCopyIsOutdatedUnlessAReleaseWithoutTokensMayHaveRunOnIt(
+      int version, boolean expected) throws IOException {
+    startNode("a");
+    Path stamp = DiskOpener.getProcessIdPath(root.resolve("a"));
+    Files.delete(stamp);
+    Path identity = root.resolve("a/disk/identity");
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(identity)).putInt(0, version);
+    CRC32C checksum = new CRC32C();
+    checksum.update(contents.array(), 0, 16);
+    Files.write(identity, contents.putInt(16, (int) checksum.getValue()).array());
+
+    assertThat(startNode("a", tokenDirectory, FreshnessToken::isDiskOutdated)).isEqualTo(expected);
+  }
+
   private List<Path> listTokens() throws IOException {
     try (Stream<Path> files = Files.list(tokenDirectory)) {
       return files.toList();
@@ -113,6 +135,10 @@ class TokenFileTest {
 
   /** Opens and closes a data directory, and returns whether its token was valid. */
   private boolean startNode(String name, Path directory) {
+    return startNode(name, directory, FreshnessToken::isValid);
+  }
+
+  private boolean startNode(String name, Path directory, Predicate<FreshnessToken> check) {
     SimulatedProcess process = new SimulatedProcess(new Scheduler(1), 0);
     StorageSettings defaults = StorageSettings.DEFAULT;
     try (DataDirectory data =
@@ -125,7 +151,7 @@ class TokenFileTest {
             process.createSerialExecutor(),
             process.createConcurrentExecutor(),
             process.createConcurrentExecutor())) {
-      return data.getLogStorage().getToken().isValid();
+      return check.test(data.getLogStorage().getToken());
     }
   }
 }
