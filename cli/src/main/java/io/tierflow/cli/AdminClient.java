@@ -17,6 +17,7 @@ import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.NodeStatus;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -83,6 +84,26 @@ public final class AdminClient implements AutoCloseable {
           node.getNodeId(), isOnlyMember ? answer.address() : node.getGrpcAddress());
     }
     return addressByNodeId;
+  }
+
+  /** The empty metadata of a node that has not joined would look like the cluster's. */
+  ClusterView getMemberView() {
+    ClusterView view = getClusterView();
+    if (view.getMetadata().getClusterId() == 0) {
+      throw new CommandException(
+          "The node has not joined a cluster. Pass a member's address with --address");
+    }
+    return view;
+  }
+
+  /** As {@link #getMemberView}, for a command that prints the view. */
+  ClusterView getMemberView(PrintWriter warnings) {
+    ClusterView view = getMemberView();
+    if (!view.hasControlStatus()) {
+      warnings.println("Warning: no control leader has answered, so this may be outdated");
+      warnings.flush();
+    }
+    return view;
   }
 
   /** Returns the view of the node at {@code address}. */

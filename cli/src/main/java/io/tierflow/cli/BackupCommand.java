@@ -234,7 +234,7 @@ final class BackupCommand {
       @Mixin ConnectionOptions connection) {
     BackupState state;
     try (AdminClient client = connection.openClient()) {
-      state = client.getClusterView().getMetadata().getBackups();
+      state = client.getMemberView(command.commandLine().getErr()).getMetadata().getBackups();
     }
     List<Backup> backups = new ArrayList<>(state.getEndedList());
     if (state.hasRunning()) {

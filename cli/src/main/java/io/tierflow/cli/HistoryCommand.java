@@ -136,7 +136,8 @@ final class HistoryCommand {
       description = "Shows the settings, the retained events and the consumers.")
   void printStatus(@Mixin ClientOptions client) {
     try (AdminClient admin = client.connection.openClient()) {
-      printHistory(admin.getClusterView().getMetadata(), client);
+      printHistory(
+          admin.getMemberView(client.command.commandLine().getErr()).getMetadata(), client);
     }
   }
 

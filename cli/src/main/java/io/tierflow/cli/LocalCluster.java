@@ -202,7 +202,7 @@ public final class LocalCluster {
     LocalNode.sendSignal("TERM", nodes);
     LocalNode.sendSignal("CONT", nodes);
     for (LocalNode node : nodes) {
-      node.awaitExit();
+      node.awaitShutdown();
     }
   }
 

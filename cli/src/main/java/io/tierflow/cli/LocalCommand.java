@@ -7,6 +7,7 @@ import io.tierflow.node.config.Setting;
 import io.tierflow.protocol.Release;
 import io.tierflow.protocol.event.Level;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
@@ -82,9 +83,10 @@ final class LocalCommand {
       throw new CommandException("Give --zones or --set zone, not both");
     }
     Level historyLevel = HistoryCommand.parseLevel(historyLevelName, "off");
-    boolean isNew = !LocalCluster.isClusterDirectory(directory);
+    // It exists until the first start has succeeded, which can take several attempts.
+    Path creationMarker = directory.resolve("creation-pending");
     LocalCluster cluster;
-    if (!isNew) {
+    if (LocalCluster.isClusterDirectory(directory)) {
       cluster = LocalCluster.open(directory);
       checkUnchanged(cluster.getNodes().getFirst(), nodeCount, basePort, settings);
       checkZonesUnchanged(cluster, zones);
@@ -96,10 +98,12 @@ final class LocalCommand {
               requireNonNullElse(basePort, 26500),
               settings,
               zones);
+      Files.writeString(creationMarker, "");
     }
     cluster.start();
-    if (isNew) {
+    if (Files.exists(creationMarker)) {
       cluster.setHistoryLevel(historyLevel);
+      Files.delete(creationMarker);
     }
     cluster.awaitWarmUp(() ->
         command

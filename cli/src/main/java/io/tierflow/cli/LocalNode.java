@@ -65,6 +65,8 @@ public record LocalNode(int id, Path directory) {
   /** {@code processorCount} sizes the JVM's and the node's thread pools. */
   Process startProcess(int processorCount) throws IOException {
     List<String> command = new ArrayList<>();
+    // In a session of its own, the node gets no signal that the terminal sends to this command.
+    command.add("setsid");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarkerOption());
     command.add("@" + Path.of(System.getProperty("tierflow.home"), "config", "node-jvm.options"));
@@ -130,10 +132,19 @@ public record LocalNode(int id, Path directory) {
   }
 
   public void awaitExit() throws InterruptedException {
-    if (!LoadRun.waitUntil(() -> !isRunning(), Duration.ofMillis(EXIT_TIMEOUT_MILLIS))) {
+    awaitExit(Duration.ofMillis(EXIT_TIMEOUT_MILLIS));
+  }
+
+  /** Waits for the exit after SIGTERM, which follows the node's wait for its jobs. */
+  void awaitShutdown() throws InterruptedException {
+    awaitExit(readConfig().getDuration(Setting.SHUTDOWN_GRACE, 0).plusMillis(EXIT_TIMEOUT_MILLIS));
+  }
+
+  private void awaitExit(Duration timeout) throws InterruptedException {
+    if (!LoadRun.waitUntil(() -> !isRunning(), timeout)) {
       throw new CommandException(
           "Node %d did not stop within %d ms; see %s"
-              .formatted(id, EXIT_TIMEOUT_MILLIS, getLogFile()));
+              .formatted(id, timeout.toMillis(), getLogFile()));
     }
   }
 

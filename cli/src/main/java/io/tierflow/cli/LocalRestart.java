@@ -55,7 +55,7 @@ final class LocalRestart {
       List<LocalNode> nodes = nodeIds.stream().map(cluster::getNode).toList();
       LocalNode.sendSignal("TERM", nodes);
       for (LocalNode node : nodes) {
-        node.awaitExit();
+        node.awaitShutdown();
       }
       cluster.start();
       awaitView(

@@ -113,7 +113,7 @@ final class StandbyCommand {
       @Option(names = "--json", description = "Print one JSON object.") boolean printsJson,
       @Mixin ConnectionOptions connection) {
     try (AdminClient client = connection.openClient()) {
-      ClusterView view = client.getClusterView();
+      ClusterView view = client.getMemberView(command.commandLine().getErr());
       Restore restore = view.getMetadata().getRestore();
       if (!restore.hasStandby() || restore.getPhase() == Restore.Phase.REFUSED) {
         throw new CommandException("The cluster is no standby. See 'tierflow standby start'");

@@ -2,7 +2,6 @@ package io.tierflow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.loadtest.load.LoadRun;
-import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlRequest;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -67,12 +66,7 @@ final class UpgradeCommand {
   }
 
   private static UpgradeStatus queryStatus(AdminClient client) {
-    ClusterView view = client.getClusterView();
-    if (view.getMetadata().getClusterId() == 0) {
-      throw new CommandException(
-          "The node has not joined a cluster. Pass a member's address with --address");
-    }
-    return new UpgradeStatus(view);
+    return new UpgradeStatus(client.getMemberView());
   }
 
   /** A gateway refuses the new features until it has learned the level. */

@@ -99,7 +99,7 @@ public final class NodeConfig {
 
   public int getInt(Setting setting, int min, int max) {
     String text = getString(setting);
-    if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < min || Integer.parseInt(text) > max) {
+    if (!text.matches("\\d{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
       throw createInvalidValue(setting, "an integer from " + min + " to " + max);
     }
     return Integer.parseInt(text);

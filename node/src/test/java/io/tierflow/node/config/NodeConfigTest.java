@@ -51,6 +51,14 @@ class NodeConfigTest {
   }
 
   @Test
+  void acceptsEveryIntegerOfTheStatedRange() throws IOException {
+    assertThat(readConfig("id: 2147483647").getInt(Setting.ID, 0, Integer.MAX_VALUE))
+        .isEqualTo(Integer.MAX_VALUE);
+    assertThatThrownBy(() -> readConfig("id: 2147483648").getInt(Setting.ID, 0, Integer.MAX_VALUE))
+        .isInstanceOf(ConfigException.class);
+  }
+
+  @Test
   void refusesADurationAboveItsMaximum() throws IOException {
     NodeConfig config = readConfig("min-loop-period: 10001us");
 
