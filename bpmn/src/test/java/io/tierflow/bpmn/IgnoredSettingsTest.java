@@ -28,6 +28,8 @@ class IgnoredSettingsTest {
           serviceTask  | $job<zeebe:taskHeaders><zeebe:header key='k' value='1'/><zeebe:header key='k' value='2'/></zeebe:taskHeaders> | the zeebe:header 'k' has more
           serviceTask  | $job<zeebe:ioMapping><zeebe:header key='k'/></zeebe:ioMapping> | zeebe:header is not supported in zeebe:ioMapping
           startEvent   | $input                                        | zeebe:input is not supported
+          startEvent   | <zeebe:formDefinition formId='=a'/>           | of a form's attributes, only
+          userTask     | <zeebe:formDefinition formId='a' bindingType='versionTag' versionTag='=a'/> | of a form's attributes, only
           task         | <zeebe:versionTag value='1'/>                 | zeebe:versionTag is not supported
           task         | <zeebe:properties><zeebe:property name='tierflow:mainCorrelationKey' value='=a'/></zeebe:properties> | the property 'tierflow:mainCorrelationKey'
           callActivity | <zeebe:calledElement processId='p' businessId='=a'/>   | the attribute businessId of zeebe:calledElement

@@ -67,7 +67,7 @@ final class IncidentCommand {
               .setVariables(variables)
               .build());
     }
-    if (incident.path("errorType").asText().equals("JOB_NO_RETRIES")) {
+    if (incident.path("errorType").asText().endsWith("_NO_RETRIES")) {
       client.callGateway(
           GatewayGrpc.getUpdateJobRetriesMethod(),
           UpdateJobRetriesRequest.newBuilder()

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExecutionListenerTest extends EngineFixture {
@@ -116,6 +117,45 @@ class ExecutionListenerTest extends EngineFixture {
     client.completeJob("first", "{'isLate':true}");
 
     assertThat(client.awaitResult(key)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void endListenersOfACalledProcessDoNotOverwriteTheCallersVariables(String fault) {
+    client.deployResource(
+        Models.createProcess(
+            "child",
+            createExtensions(createExecutionListeners("end first", "end last")),
+            connectItems(START, createTask("work"))));
+    String call = createExtensions("<zeebe:calledElement processId='child'/>");
+    long key =
+        deployAndStart(
+            "{'status':1}", connectItems(START, createNode("callActivity", "call", call)));
+
+    client.completeJob("work", "{'result':2}");
+    client.completeJob("first", "{'status':3,'result':4}");
+    injectFault(fault);
+    assertThat(client.completeJob("last", "{'other':5}"))
+        .isEqualTo(Map.of("status", "3", "result", "4"));
+
+    assertThat(client.awaitResult(key)).isEqualTo(Map.of("status", "1", "result", "2"));
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, JOB_NO_RETRIES", "5, EXECUTION_LISTENER_NO_RETRIES"})
+  void correctionReplacesTheVariablesOfAFailure(int featureLevel, String expectedType) {
+    cluster.featureLevel = featureLevel;
+    long key =
+        deployAndStart(
+            "{}", connectItems(START, createTask("work", createExecutionListeners("start first"))));
+    IncidentView incident = client.failJobWithoutRetries(client.activateJob("first"), "{'url':1}");
+    assertThat(incident.getErrorType()).isEqualTo(expectedType);
+
+    client.setVariables(incident.getElementInstanceKey(), "{'url':2}");
+    client.retryFailedJob(client.getIncident(key));
+
+    assertThat(client.completeJob("first", "{}")).isEqualTo(Map.of("url", "2"));
   }
 
   @Test

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -185,6 +186,22 @@ class TaskListenerTest extends EngineFixture {
         .filteredOn(Event::hasUserTask)
         .map(event -> event.getUserTask().getState() + " " + event.getUserTask().getAssignee())
         .containsExactly("CREATING ", "CREATED ", "COMPLETING ", "COMPLETED ann");
+  }
+
+  @Test
+  void correctionOfAFailedListenerNeedsNoUpdateAndReachesTheCompletion() {
+    startTask("", "completing check", "updating update");
+    sendPending(createCompletion("{'iban':1,'amount':2}"));
+    IncidentView incident = client.failJobWithoutRetries(client.activateJob("check"), "{}");
+    assertThat(incident.getErrorType()).isEqualTo("TASK_LISTENER_NO_RETRIES");
+
+    client.setVariables(taskKey, "{'iban':3}");
+    client.retryFailedJob(incident);
+
+    assertThat(client.completeJob("check", "{}")).containsEntry("iban", "3");
+    assertThat(client.awaitResult(instanceKey))
+        .containsEntry("iban", "3")
+        .containsEntry("amount", "2");
   }
 
   private void startTask(String assignment, String... listeners) {

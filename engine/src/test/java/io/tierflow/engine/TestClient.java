@@ -243,6 +243,23 @@ final class TestClient {
     sendAndExpectOk(startRequestForKey(key).setSetVariables(command));
   }
 
+  /** Fails the job without retries, and returns its incident. */
+  IncidentView failJobWithoutRetries(LeasedJob job, String variables) {
+    long jobKey = job.getLease().getJobKey();
+    Request.Builder failure = startRequestForKey(jobKey);
+    failure.getFailJobBuilder().setJobKey(jobKey).setVariables(toJson(variables));
+    sendAndExpectOk(failure);
+    return getIncident(job.getInstanceKey());
+  }
+
+  void retryFailedJob(IncidentView incident) {
+    Request.Builder update = startRequestForKey(incident.getJobKey());
+    update.getUpdateJobBuilder().setJobKey(incident.getJobKey()).setRetries(1);
+    sendAndExpectOk(update);
+    assertThat(resolveIncident(incident.getIncidentKey()).getStatus())
+        .isEqualTo(Response.Status.OK);
+  }
+
   Response resolveIncident(long key) {
     return sendRequest(
         startRequestForKey(key)

@@ -23,12 +23,32 @@ class UserTaskTest extends EngineFixture {
   private static final String TASK_EXTENSIONS =
       createExtensions("<zeebe:userTask/><zeebe:assignmentDefinition candidateGroups='sales'/>");
 
+  @Test
+  void emptyStringLeavesAnyPropertyUnset() {
+    String properties =
+        "<zeebe:assignmentDefinition candidateGroups='=text' candidateUsers='=text'/>"
+            + "<zeebe:priorityDefinition priority='=text'/>";
+    deployAndStart(
+        "{'text':''}",
+        connectItems(START, createNode("userTask", "job", createExtensions(properties))));
+
+    assertThat(
+            TestClient.parseVariables(
+                client.activateJob("io.camunda.zeebe:userTask").getCustomHeaders()))
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',
-      value = {"latest, 2", "deployment, 0", "versionTag' versionTag='a, 1"})
-  void reportsTheKeyOfTheBoundForm(String binding, int formIndex) {
-    String link = "<zeebe:formDefinition formId='form' bindingType='" + binding + "'/>";
+      value = {
+        "form, latest, 2",
+        "form, deployment, 0",
+        "form, versionTag' versionTag='a, 1",
+        "=name, latest, 2"
+      })
+  void reportsTheKeyOfTheBoundForm(String formId, String binding, int formIndex) {
+    String link = "<zeebe:formDefinition formId='%s' bindingType='%s'/>".formatted(formId, binding);
     TestDeployments deployments = new TestDeployments(cluster);
     String tasks =
         connectItems(
@@ -44,7 +64,7 @@ class UserTaskTest extends EngineFixture {
             deployments.deployResources(deployments.createForm("form", "a")).getFirst(),
             deployments.deployResources(deployments.createForm("form", "b")).getFirst());
     long formKey = formKeys.get(formIndex);
-    long key = client.createInstance(PROCESS, "k", "{}");
+    long key = client.createInstance(PROCESS, "k", "{'name':'form'}");
 
     var job = client.activateJob("io.camunda.zeebe:userTask");
     client.completeJob(job, "{}");

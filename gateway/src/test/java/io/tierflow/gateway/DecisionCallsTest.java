@@ -1,6 +1,7 @@
 package io.tierflow.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +90,17 @@ class DecisionCallsTest {
     assertThat(costly.getFirst().get().getDecisionOutput()).isEqualTo("50000");
     costly.forEach(call -> call.cancel(false));
     assertThat(sendRequest("{\"n\": 500000}").get().getFailureMessage()).contains("2000000 units");
+  }
+
+  @Test
+  void aPartitionWithoutALeaderFailsNoEvaluation() throws Exception {
+    storeVersion("1");
+    fixture.execute(() -> fixture.cluster.deposeLeader(2));
+    var stub = GatewayGrpc.newFutureStub(fixture.channel).withDeadlineAfter(60, SECONDS);
+
+    assertThat(IntStream.range(0, 30).mapToObj(_ -> stub.evaluateDecision(REQUEST)).toList())
+        .map(call -> call.get().getDecisionOutput())
+        .containsOnly("1");
   }
 
   @Test

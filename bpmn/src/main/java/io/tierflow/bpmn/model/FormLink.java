@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A reference to a form that is deployed as a resource of its own. */
 public record FormLink(String formId, Binding binding) {
+  /** Returns whether {@code formId} is an expression, which only a user task evaluates. */
+  public boolean hasComputedId() {
+    return formId.startsWith("=");
+  }
+
   /** Returns null if {@code node} has no form, or an embedded or external one. */
   static @Nullable FormLink findLink(FlowNode node, XmlElement xml) {
     boolean showsForm =

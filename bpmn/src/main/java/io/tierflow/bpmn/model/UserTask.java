@@ -49,6 +49,11 @@ public final class UserTask extends Activity {
     return properties.evaluateHeadersJson(lookup, nowMillis, formKey);
   }
 
+  /** Returns the empty string if the task links no form. */
+  public String evaluateFormId(VariableLookup lookup, long nowMillis) throws EvaluationException {
+    return properties.evaluateFormId(lookup, nowMillis);
+  }
+
   /** Evaluates the properties of a task that is activated at {@code nowMillis}. */
   public UserTaskAttributes evaluateAttributes(VariableLookup lookup, long nowMillis)
       throws EvaluationException {

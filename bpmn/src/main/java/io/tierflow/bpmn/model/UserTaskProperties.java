@@ -82,7 +82,9 @@ record UserTaskProperties(List<JsonVariable> staticHeaders, List<Property> prope
 
     private String evaluateUncheckedText(VariableLookup lookup, long nowMillis)
         throws EvaluationException {
-      if (Arrays.equals(expression.evaluateJson(lookup, nowMillis), JsonDocuments.encodeNull())) {
+      byte[] json = expression.evaluateJson(lookup, nowMillis);
+      if (Arrays.equals(json, JsonDocuments.encodeNull())
+          || Arrays.equals(json, JsonDocuments.encodeString(""))) {
         return "";
       }
       return switch (source) {
@@ -169,6 +171,15 @@ record UserTaskProperties(List<JsonVariable> staticHeaders, List<Property> prope
       }
     });
     return new String(JsonDocuments.joinObject(headers), UTF_8);
+  }
+
+  String evaluateFormId(VariableLookup lookup, long nowMillis) throws EvaluationException {
+    for (Property property : properties) {
+      if (property.source() == Source.FORM_ID) {
+        return property.evaluateText(lookup, nowMillis);
+      }
+    }
+    return "";
   }
 
   UserTaskAttributes evaluateAttributes(VariableLookup lookup, long nowMillis)

@@ -1,8 +1,10 @@
 package io.tierflow.bpmn.xml;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +12,14 @@ import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.transform.OutputKeys;
 import javax.xml.transform.Source;
+import javax.xml.transform.Transformer;
+import javax.xml.transform.TransformerException;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.stream.StreamResult;
 import javax.xml.transform.stream.StreamSource;
 import javax.xml.validation.Schema;
 import javax.xml.validation.SchemaFactory;
@@ -75,6 +84,26 @@ public final class XmlParser {
               .formatted(elementCount, maxElementCount));
     }
     return new XmlElement(root);
+  }
+
+  /** Returns a document that {@link #parseDefinitions} has accepted, in UTF-8. */
+  public static byte[] convertToUtf8(byte[] xml) {
+    try {
+      String encoding =
+          XMLInputFactory.newDefaultFactory()
+              .createXMLStreamReader(new ByteArrayInputStream(xml))
+              .getEncoding();
+      if (UTF_8.name().equalsIgnoreCase(encoding)) {
+        return xml;
+      }
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      Transformer copier = TransformerFactory.newDefaultInstance().newTransformer();
+      copier.setOutputProperty(OutputKeys.ENCODING, UTF_8.name());
+      copier.transform(new StreamSource(new ByteArrayInputStream(xml)), new StreamResult(output));
+      return output.toByteArray();
+    } catch (XMLStreamException | TransformerException e) {
+      throw new IllegalArgumentException("The document is not well-formed", e);
+    }
   }
 
   private static ModelException describeError(SAXParseException error) {

@@ -9,6 +9,7 @@ import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.flow.ListenerVariables;
 import io.tierflow.engine.schema.PassedDigest;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.VariableSelection;
@@ -69,6 +70,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
           .applyResult(
               element,
               child.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES));
+      child.getVariables().setLocal(ListenerVariables.listPending(child));
       return;
     }
     List<String> names = listLocalResultNames();

@@ -1,12 +1,14 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.Interpreter;
+import io.tierflow.engine.execution.flow.ListenerVariables;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.schema.ListenerJob;
@@ -20,11 +22,8 @@ record ListenerBehavior(Listener listener) implements Behavior {
     ListenerJob.Builder description = ListenerJob.newBuilder();
     if (listener.getEvent().isTaskEvent()) {
       TaskTransitions.describeTransition(owner, description);
-      // The job sees the variables of the change, which the task does not have yet.
-      element
-          .getVariables()
-          .setLocal(Records.splitVariables(owner.getDetails().getTaskTransition().getVariables()));
     }
+    element.getVariables().setLocal(ListenerVariables.listPending(owner));
     description.setEvent(ListenerJob.Event.valueOf(listener.getEvent().name()));
     owner.indexKey();
     execution
@@ -37,7 +36,9 @@ record ListenerBehavior(Listener listener) implements Behavior {
     Element owner = element.getParent();
     List<JsonVariable> variables =
         Records.splitVariables(element.getDetails().getListenerVariables());
-    if (listener.getEvent() == Listener.Event.START || owner.isProcess()) {
+    if (wouldReachCaller(owner) && execution.getTransaction().getFeatureLevel() >= 5) {
+      ListenerVariables.deferVariables(owner, variables);
+    } else if (listener.getEvent() == Listener.Event.START || owner.isProcess()) {
       owner.getVariables().setLocal(variables);
     } else {
       Interpreter.mergeOutputs(owner, variables);
@@ -46,5 +47,15 @@ record ListenerBehavior(Listener listener) implements Behavior {
     if (next != null && !owner.getDetails().getTaskTransition().hasDenialReason()) {
       execution.getInterpreter().activateElement(owner, next);
     }
+  }
+
+  /** A call activity with output mappings takes only what they name. */
+  private boolean wouldReachCaller(Element owner) {
+    return listener.getEvent() == Listener.Event.END
+        && owner.isProcess()
+        && !owner.isRoot()
+        && owner.getParent().getNode() instanceof CallActivity call
+        && call.propagatesAllChildVariables()
+        && call.getOutputMappings().isEmpty();
   }
 }

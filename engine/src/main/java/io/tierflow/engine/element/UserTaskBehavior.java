@@ -19,7 +19,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
   public void start(FlowContext execution, Element element) throws StepFailure {
     long nowMillis = execution.getCalendarMillis();
-    long formKey = findFormKey(execution, element.getDefinition());
+    long formKey = findFormKey(execution, element);
     if (task.isJobBased()) {
       String headersJson =
           StepFailure.evaluateOrFail(
@@ -56,15 +56,18 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   }
 
   /** Returns 0 if the task links no form, or no version matches its binding. */
-  private long findFormKey(FlowContext execution, Definition definition) {
+  private long findFormKey(FlowContext execution, Element element) throws StepFailure {
+    Definition definition = element.getDefinition();
     FormLink link = definition.process().getFormsByElementId().get(task.getId());
     if (link == null) {
       return 0;
     }
+    String formId =
+        StepFailure.evaluateOrFail(
+            () -> task.evaluateFormId(element.getVariables(), execution.getCalendarMillis()));
     BindingTable bindings = execution.getState().getDefinitions().getBindings();
     BindingTarget form =
-        bindings.findTarget(
-            bindings.createSelector(definition, Kind.FORM, link.formId(), link.binding()));
+        bindings.findTarget(bindings.createSelector(definition, Kind.FORM, formId, link.binding()));
     return form == null ? 0 : form.getDefinitionKey();
   }
 

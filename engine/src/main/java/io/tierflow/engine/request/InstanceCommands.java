@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
+import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.codec.Records;
@@ -12,6 +13,7 @@ import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.Lifecycle;
+import io.tierflow.engine.execution.flow.ListenerVariables;
 import io.tierflow.engine.execution.message.MainKeys;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.HeldAnswers;
@@ -28,6 +30,7 @@ import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.ResolveIncident;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SetVariables;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that create or change a process instance, other than those of job workers. */
@@ -145,14 +148,21 @@ final class InstanceCommands {
       throw Rejection.createNotFound(
           "update the variables of", "element instance", command.getElementInstanceKey());
     }
+    Element child = element.findLastLiveChild();
+    Element listener = child != null && child.getNode() instanceof Listener ? child : null;
+    // The task cannot begin an update until the incident that this corrects is resolved.
+    boolean isCorrection = listener != null && listener.hasIncident();
     if (element.getDetails().getUserTask()
+        && !isCorrection
         && element.getNode().findListener(Listener.Event.UPDATING) != null) {
       return new UserTaskCommands(execution, hasIdempotencyKey).updateVariables(element, command);
     }
     try {
-      element
-          .getVariables()
-          .updateVariables(Records.splitVariables(command.getVariables()), command.getLocal());
+      List<JsonVariable> variables = Records.splitVariables(command.getVariables());
+      element.getVariables().updateVariables(variables, command.getLocal());
+      if (listener != null) {
+        ListenerVariables.replaceHidingValues(listener, variables);
+      }
     } catch (LimitExceededException e) {
       throw new Rejection(Response.Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }

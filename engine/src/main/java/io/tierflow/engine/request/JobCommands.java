@@ -69,7 +69,7 @@ final class JobCommands {
     if (command.getRetries() <= 0) {
       String message =
           command.getErrorMessage().isEmpty() ? "No more retries left." : command.getErrorMessage();
-      execution.getJobs().failJob(element, ErrorType.JOB_NO_RETRIES, message);
+      execution.getJobs().failJob(element, getNoRetriesType(element), message);
       return OK;
     }
     execution
@@ -81,6 +81,17 @@ final class JobCommands {
       execution.getJobs().activateJob(element);
     }
     return OK;
+  }
+
+  /** The commands and the console of level 4 give retries only to a job of the general type. */
+  private ErrorType getNoRetriesType(Element element) {
+    if (!(element.getNode() instanceof Listener listener)
+        || execution.getTransaction().getFeatureLevel() < 5) {
+      return ErrorType.JOB_NO_RETRIES;
+    }
+    return listener.getEvent().isTaskEvent()
+        ? ErrorType.TASK_LISTENER_NO_RETRIES
+        : ErrorType.EXECUTION_LISTENER_NO_RETRIES;
   }
 
   Response throwError(ThrowError command) throws Rejection {

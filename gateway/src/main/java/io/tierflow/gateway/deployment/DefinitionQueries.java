@@ -7,6 +7,7 @@ import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.StartEvent;
+import io.tierflow.bpmn.xml.XmlParser;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.deployment.ResourceReads.ReadFailure;
@@ -92,7 +93,9 @@ public final class DefinitionQueries {
         onFailure,
         reads.loader,
         read -> {
-          ByteString content = reads.readResource(read.getProcess(definitionKey)).getContent();
+          ByteString stored = reads.readResource(read.getProcess(definitionKey)).getContent();
+          // The stock clients decode every response as UTF-8.
+          ByteString content = ByteString.copyFrom(XmlParser.convertToUtf8(stored.toByteArray()));
           read.sendReply(content.size(), () -> callback.accept(content));
         });
   }

@@ -126,10 +126,11 @@ public final class Deployer {
     });
   }
 
-  /** Calls back on any thread. There is no history, so {@code deleteHistory} has no effect. */
+  /** Calls back on any thread. */
   public void deleteResource(
       DeleteResourceRequest request, CallOptions options, Consumer<CallResult> callback) {
     Checks.requireAbsent("operationReference", request.getOperationReference() != 0);
+    Checks.requireAbsent("deleteHistory", request.getDeleteHistory());
     submitRequest(
         ControlRequest.newBuilder().setDeleteDefinitionKey(request.getResourceKey()),
         options,

@@ -197,7 +197,7 @@ public final class DeploymentCompiler {
 
   private void addBoundReferences(ExecutableProcess process) {
     for (FormLink form : process.getFormsByElementId().values()) {
-      addReference(Kind.FORM, form.formId(), form.binding().type());
+      addReference(Kind.FORM, form.hasComputedId() ? null : form.formId(), form.binding().type());
     }
     for (BpmnElement element : process.getElements()) {
       if (element instanceof CallActivity activity) {

@@ -64,7 +64,6 @@ record DefinitionRoutes(DefinitionQueries definitions) {
         failure -> RestCalls.sendFailure(call, failure));
   }
 
-  /** The document's own declaration names its encoding. */
   private void getXml(HttpCall call) {
     definitions.getXml(
         RestCalls.getPathKey(call),
@@ -73,7 +72,7 @@ record DefinitionRoutes(DefinitionQueries definitions) {
             call.respond(
                 new HttpReply(
                     200,
-                    "text/xml",
+                    "text/xml; charset=utf-8",
                     xml.toByteArray(),
                     Map.of("content-security-policy", "sandbox; default-src 'none'"))),
         failure -> RestCalls.sendFailure(call, failure));

@@ -14,9 +14,14 @@ import io.tierflow.protocol.schema.UserTaskView;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** The REST endpoints that deploy, delete and use resources. */
 record ResourceRoutes(ClientApi api, ResourceApi resources) {
+  /** The Java clients before 8.9, which the Spring starter has, fail on a deletion's result. */
+  private static final Pattern CLIENT_WITHOUT_DELETION_BODY =
+      Pattern.compile("(camunda|zeebe)-client-java/8\\.[0-8]\\.");
+
   List<HttpRoute> createRoutes() {
     return List.of(
         RestCalls.createRoute("POST", "/deployments", this::deployResources),
@@ -43,12 +48,21 @@ record ResourceRoutes(ClientApi api, ResourceApi resources) {
 
   private void deleteResource(HttpCall call) {
     long resourceKey = RestCalls.getPathKey(call);
+    boolean acceptsBody =
+        !CLIENT_WITHOUT_DELETION_BODY.matcher(String.valueOf(call.getHeader("user-agent"))).find();
     resources
         .deployer()
         .deleteResource(
             RestCalls.parseBody(call, body -> RestParsers.parseDeletion(resourceKey, body)),
             RestCalls.getOptions(call),
-            RestCalls.createResponder(call, _ -> ResourceViews.describeDeletion(resourceKey)));
+            result ->
+                RestCalls.sendResult(
+                    call,
+                    result,
+                    _ ->
+                        acceptsBody
+                            ? HttpReply.createJson(ResourceViews.describeDeletion(resourceKey))
+                            : HttpReply.NO_CONTENT));
   }
 
   private void evaluateDecision(HttpCall call) {

@@ -99,11 +99,12 @@ record UserTaskRoutes(ClientApi api) {
   private static UpdateUserTask.Builder parseChangeset(JsonBody body) {
     JobResultCorrections fields =
         RestParsers.takeTaskProperties(body.takeObject("changeset")).build();
+    String action = RestParsers.takeAction(body);
     Checks.requireCondition(
-        !fields.getAllFields().isEmpty(),
-        "changeset must have candidateGroups, candidateUsers, dueDate, followUpDate or priority");
+        !fields.getAllFields().isEmpty() || !action.isEmpty(),
+        "Without an action, changeset must have candidateGroups, candidateUsers, dueDate, followUpDate or priority");
     return UpdateUserTask.newBuilder()
-        .setAction(RestParsers.takeAction(body))
+        .setAction(action)
         .setChangeset(Changesets.createChangeset("changeset", fields));
   }
 

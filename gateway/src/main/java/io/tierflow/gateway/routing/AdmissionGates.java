@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +33,13 @@ public final class AdmissionGates {
     private int transitCount;
 
     private int grantedCount;
+
+    private final BooleanSupplier isUnreachable;
+
+    /** {@code isUnreachable} must be thread-safe. */
+    Gate(BooleanSupplier isUnreachable) {
+      this.isUnreachable = isUnreachable;
+    }
 
     /** Publishes {@code newAdmission}, less the calls that are still on their way to the core. */
     void setAdmission(Admission newAdmission) {
@@ -147,12 +155,17 @@ public final class AdmissionGates {
     return 2 * overloadedCount.get() > routedCount;
   }
 
-  /** Returns a random slot for a call that any partition can serve, and avoids congested ones. */
+  /**
+   * Returns a random slot for a call that any partition can serve, and avoids congested and
+   * unreachable ones.
+   */
   public int chooseSlot(RandomGenerator random) {
     Gate[] gates = gateBySlot;
     int slot = random.nextInt(Slots.COUNT);
     for (int drawCount = 1;
-        drawCount < MAX_SLOT_DRAWS && slot < gates.length && gates[slot].admission.isCongested;
+        drawCount < MAX_SLOT_DRAWS
+            && slot < gates.length
+            && (gates[slot].admission.isCongested || gates[slot].isUnreachable.getAsBoolean());
         drawCount++) {
       slot = random.nextInt(Slots.COUNT);
     }

@@ -45,7 +45,7 @@ public final class LeaderLink {
   private long waitingSinceNanos = NOT_WAITING;
 
   /** The sum of the intervals of the probes since another node last answered. It omits pauses. */
-  private long unansweredProbeNanos;
+  private volatile long unansweredProbeNanos;
 
   /** Probes are sent only while {@code isNeeded} holds. */
   LeaderLink(CoreContext context, int partitionId, BooleanSupplier isNeeded) {
@@ -105,10 +105,15 @@ public final class LeaderLink {
 
   /**
    * Returns whether the other replicas have long ignored all probes. This node is then probably cut
-   * off, and a client is served sooner if it tries another node.
+   * off, and a client is served sooner if it tries another node. Thread-safe.
    */
   boolean isUnreachable() {
     return unansweredProbeNanos > UNREACHABLE_NANOS;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core's loop writes it.
+  private void addUnansweredTime(long durationNanos) {
+    unansweredProbeNanos += durationNanos;
   }
 
   /** Starts the response timeout unless it is running. {@link #resumeSending} stops it. */
@@ -154,7 +159,7 @@ public final class LeaderLink {
           Math.clamp(
               (nowNanos - suspendedNanos) / 4, MIN_PROBE_INTERVAL_NANOS, MAX_PROBE_INTERVAL_NANOS);
       nextProbeNanos = nowNanos + intervalNanos;
-      unansweredProbeNanos += intervalNanos;
+      addUnansweredTime(intervalNanos);
     }
     probeTimer.runWithin(nextProbeNanos - nowNanos);
   }

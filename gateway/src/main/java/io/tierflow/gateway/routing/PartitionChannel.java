@@ -44,7 +44,7 @@ public final class PartitionChannel {
     this.partitionId = partitionId;
     link = new LeaderLink(context, partitionId, this::hasWork);
     calls = new CallQueue(context, this::requestFlush);
-    gate = context.gates.new Gate();
+    gate = context.gates.new Gate(link::isUnreachable);
     overload = new OverloadDetector(context.settings.maxSlowdownMillis(), context.getNanos());
     activateChannel();
   }

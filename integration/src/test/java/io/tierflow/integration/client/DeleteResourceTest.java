@@ -1,5 +1,6 @@
 package io.tierflow.integration.client;
 
+import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +40,25 @@ class DeleteResourceTest extends BothProtocolsTest {
     assertRejected(NOT_FOUND, prepareCreation("{}")::execute);
     deployVersion("first");
     assertThat(prepareCreation("{}").execute().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void deletionOfTheHistoryIsRefused() {
+    long key = deployVersion("first");
+
+    assertRejected(
+        INVALID_ARGUMENT, client.newDeleteResourceCommand(key).deleteHistory(true)::execute);
+
+    createInstance("{}");
+  }
+
+  @Test
+  void javaClientOfTheSpringStarterGetsNoBody() {
+    String path = "/resources/" + deployVersion("first") + "/deletion";
+
+    var response = sendRest("POST", path, "{}", "user-agent", "camunda-client-java/8.8.14");
+
+    assertThat(response.statusCode()).isEqualTo(204);
   }
 
   @Test

@@ -92,6 +92,13 @@ class UserTaskContractTest extends ClusterTest {
   }
 
   @Test
+  void updateMayHaveOnlyAnAction() {
+    client.newUpdateUserTaskCommand(taskKey).action("pause").execute();
+
+    assertThat(getTask().getPriority()).isEqualTo(70);
+  }
+
+  @Test
   void updatesOnlyTheGivenProperties() {
     client.newUpdateUserTaskCommand(taskKey).followUpDate(DATE).candidateGroups("a", "b").execute();
     UserTask first = getTask();

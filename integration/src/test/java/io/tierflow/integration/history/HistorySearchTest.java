@@ -22,6 +22,7 @@ import io.tierflow.integration.support.TestCluster;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A support team's questions, through the stock clients and the command line. */
 class HistorySearchTest extends ClusterTest {
@@ -273,6 +276,24 @@ class HistorySearchTest extends ClusterTest {
 
     assertThat(client.newUserTaskGetRequest(taskKey).execute().getState())
         .isEqualTo(UserTaskState.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ISO-8859-1", "UTF-16", "windows-1252"})
+  void returnsAModelOfAnyEncodingInUtf8(String encoding) {
+    String name = "Gebühr \"ß\" ".repeat(50);
+    String xml =
+        Bpmn.convertToString(Bpmn.createExecutableProcess(processId).name(name).startEvent().done())
+            .replace("UTF-8", encoding);
+    long key =
+        deployResource(xml.getBytes(Charset.forName(encoding)))
+            .getProcesses()
+            .getFirst()
+            .getProcessDefinitionKey();
+
+    String returned = client.newProcessDefinitionGetXmlRequest(key).execute();
+
+    assertThat(returned).contains("UTF-8", name.replace("\"", "&quot;")).doesNotContain(encoding);
   }
 
   @Test
