@@ -35,6 +35,7 @@ import io.tierflow.protocol.schema.FilterCondition.Field;
 import io.tierflow.protocol.schema.FilterCondition.Operator;
 import io.tierflow.protocol.schema.InstanceFilter;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -217,6 +218,46 @@ class BatchTest extends EngineFixture {
 
     assertOutcome(
         waitForEnd(createBatch(definition.setCancel(true))), BatchView.State.COMPLETED, 0, 0);
+  }
+
+  @Test
+  void terminationOfAJoinSelectsTheInstancesThatWaitThere() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createNode("parallelGateway", "join"), createTask("ship"), "join"));
+    Modification.Builder modification =
+        Modification.newBuilder()
+            .addTerminations(RepairClient.selectId("join"))
+            .addActivations(createActivation("ship"));
+
+    assertOutcome(
+        waitForEnd(createBatch(selectProcess(PROCESS).setModify(modification))),
+        BatchView.State.COMPLETED,
+        1,
+        0);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("ship");
+  }
+
+  @Test
+  void onlyFourLargeBatchesRunAtATime() {
+    repair.deployProcess(PROCESS, TWO_TASKS);
+    createInstances(300, 1, "{}");
+    cluster.requestDelayMillis = 50;
+    String[] ids =
+        IntStream.range(0, 10_000).mapToObj(index -> "process" + index).toArray(String[]::new);
+    BatchDefinition.Builder large =
+        select(createCondition(Field.PROCESS_ID, Operator.NOT_IN, ids)).setIsDryRun(true);
+    List<Long> keys =
+        IntStream.range(0, 6).mapToObj(_ -> createBatch(large.setCancel(true))).toList();
+    long smallKey = createBatch(selectProcess(PROCESS).setCancel(true).setIsDryRun(true));
+
+    cluster.waitUntil(() -> getBatch(smallKey).getCompletedCount() > 20);
+    assertThat(keys).filteredOn(key -> getBatch(key).getCompletedCount() > 0).hasSize(4);
+    cluster.requestDelayMillis = 0;
+
+    keys.forEach(key -> assertOutcome(waitForEnd(key), BatchView.State.COMPLETED, 300, 0));
   }
 
   private static String createCall(String processId) {

@@ -3,6 +3,7 @@ package io.tierflow.engine;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.StateMiss;
 import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.api.TransactionLimitException;
 import io.tierflow.engine.api.WorkMeter;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Keys;
@@ -157,7 +158,7 @@ final class MemoryTransaction implements Transaction {
     workMeter.addMutation(value == null ? 0 : value.size());
     writtenBytes += key.size() + (value == null ? 0 : value.size());
     if (writtenBytes > cluster.maxTransactionBytes) {
-      throw new IllegalStateException(
+      throw new TransactionLimitException(
           "The step writes more than " + cluster.maxTransactionBytes + " bytes");
     }
     writes.put(key, value);
@@ -193,7 +194,7 @@ final class MemoryTransaction implements Transaction {
     workMeter.addRead(value == null ? 0 : value.size());
     if (workMeter.getReadBytes() > Limits.MAX_TRANSACTION_READ_BYTES
         && slot != StorageKeys.DEFINITION_NAMESPACE) {
-      throw new IllegalStateException("The step reads " + workMeter.getReadBytes() + " bytes");
+      throw new TransactionLimitException("The step reads " + workMeter.getReadBytes() + " bytes");
     }
     return value;
   }

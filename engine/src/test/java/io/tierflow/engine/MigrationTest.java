@@ -29,6 +29,7 @@ import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.MigrationPlan;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -354,6 +355,91 @@ class MigrationTest extends EngineFixture {
           .containsEntry("seen", formatRange(20).replace("]", ",-1]"));
       faulty.assertNoRecordRemains();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void removedOutputMappingPropagatesOnlyTheResultOrIsRefused(int featureLevel) {
+    cluster.featureLevel = featureLevel;
+    String mappings = createMappings("input secret=1", "output total=" + InstanceDriver.FAILING);
+    long key = deployAndStart("{}", connectItems(START, createTask("a", mappings)));
+    client.completeJob("a", "{'cost':5,'secret':2}");
+    long targetKey = repair.deployProcess(PROCESS, SINGLE_TASK);
+
+    if (featureLevel == 4) {
+      assertRejected(key, createPlan(targetKey), FAILED_PRECONDITION, "Correct the mappings");
+    } else {
+      repair.migrateInstance(key, targetKey);
+      client.resolveIncident(client.getIncident(key).getIncidentKey());
+      assertThat(client.awaitResult(key)).isEqualTo(Map.of("cost", "5"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "5, false"})
+  void handlerForAnUnrecordedActivityIsRefusedUnlessThatLiesAhead(
+      int featureLevel, boolean hasThrowEvent) {
+    cluster.featureLevel = featureLevel;
+    String tasks = connectItems(START, createTask("a"), createTask("b"));
+    String throwing =
+        connectItems(
+            "b", createNode("intermediateThrowEvent", "throw", "<compensateEventDefinition/>"));
+    long key = deployAndStart("{}", tasks, hasThrowEvent ? throwing : "");
+    client.completeJob("a", "{}");
+    long earlyKey = client.createInstance(PROCESS, "k", "{}");
+    long targetKey =
+        repair.deployProcess(
+            PROCESS, tasks, throwing, MigrationEquivalenceTest.createHandler("a", "refund"));
+
+    assertRejected(key, createPlan(targetKey), FAILED_PRECONDITION, "has not recorded");
+    repair.migrateInstance(key, targetKey, "a=");
+    repair.migrateInstance(earlyKey, targetKey);
+  }
+
+  @Test
+  void endedTimerNeedsARestartForAnotherCycle() {
+    long key =
+        deployAndStart(
+            "{}",
+            SINGLE_TASK,
+            createBoundary("late", "a", false, createTimer("timeDuration", "PT1H")));
+    cluster.advanceTime(2 * HOUR_MILLIS);
+    long targetKey =
+        repair.deployProcess(
+            PROCESS,
+            SINGLE_TASK,
+            createBoundary("late", "a", false, createTimer("timeCycle", "R/PT1H")));
+
+    assertRejected(key, createPlan(targetKey), FAILED_PRECONDITION, "has ended");
+    repair.migrateInstance(key, targetKey, "late=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void userTaskTakesTheTargetsNameDuringAListenerAndKeepsHavingNoForm(int featureLevel) {
+    cluster.featureLevel = featureLevel;
+    String extensions = "<zeebe:userTask/>" + Models.createListeners("task", "creating prepare");
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START, createNode("userTask", "a name='Old'", createExtensions(extensions))));
+    String form = "<zeebe:formDefinition formId='form'/>";
+
+    repair.migrateInstance(
+        key,
+        repair.deployProcess(
+            PROCESS,
+            connectItems(
+                START,
+                createNode("userTask", "a name='New'", createExtensions(extensions, form)))));
+    client.completeJob("prepare", "{}");
+
+    Request.Builder request = client.startRequestForKey(key).clearRequestId();
+    request.getGetUserTaskBuilder().setUserTaskKey(repair.getElementKey(key, "a"));
+    UserTaskView task = client.sendAndExpectOk(request).getUserTask();
+    assertThat(task.getProperties().getName()).isEqualTo("New");
+    assertThat(task.getIgnoresFormLink()).isEqualTo(featureLevel == 5);
   }
 
   private static String createLoopProcess(boolean isSequential) {

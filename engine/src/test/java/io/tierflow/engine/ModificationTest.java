@@ -327,6 +327,118 @@ class ModificationTest extends EngineFixture {
         .containsExactlyInAnyOrder("sub", "x", "y", "b", "handler", "handle");
   }
 
+  @Test
+  void sequentialLoopLosesNoItemUnlessItIsTerminatedItself() {
+    long key = startLoop(true);
+    Modification.Builder termination =
+        Modification.newBuilder()
+            .addTerminations(selectKey(client.activateJob("x").getElementInstanceKey()))
+            .addActivations(createActivation("after"));
+
+    assertRejected(key, termination, FAILED_PRECONDITION, "before 2 of its items have started");
+    repair.modifyInstance(key, termination.addTerminations(selectId("x")));
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("after");
+  }
+
+  @Test
+  void skippedLoopKeepsItsOutputsAndOneItemCannotRepeat() {
+    long key = startLoop(false);
+    List<LeasedJob> jobs = client.activateJobs("x");
+    client.completeJob(jobs.getFirst(), "{'cost':7}");
+    Modification.Builder move = createMove("x", "x");
+    move.getMovesBuilder(0).setSource(selectKey(jobs.getLast().getElementInstanceKey()));
+
+    assertRejected(key, move, INVALID_ARGUMENT, "cannot be repeated alone");
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("x")));
+
+    assertThat(client.getVariables(key)).containsEntry("costs", "[7,null,null]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, x", "inner, inner", "inner, handler"})
+  void activatedHandlerJoinsTheRunningCompensation(String terminatedId, String activatedId) {
+    String handler =
+        terminatedId.equals("x")
+            ? createTask("x isForCompensation='true'")
+            : createNode(
+                "subProcess",
+                "handler isForCompensation='true'",
+                connectItems(createNode("startEvent", "in"), createTask("inner")));
+    long key =
+        deployAndStart(
+            "{}",
+            ModificationEquivalenceTest.createCompensation(
+                terminatedId.equals("x") ? "x" : "handler", handler));
+    client.completeJob("book", "{}");
+
+    repair.modifyInstance(
+        key,
+        Modification.newBuilder()
+            .addTerminations(selectId(activatedId))
+            .addActivations(createActivation(activatedId)));
+    client.completeJob(terminatedId, "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"skip, 1", "move, 1", "terminate, 0"})
+  void deadlockedJoinGivesUpItsToken(String instruction, int shipCount) {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createNode("parallelGateway", "fork"),
+                createNode("inclusiveGateway", "first"),
+                createTask("ship"),
+                createNode("inclusiveGateway", "second"),
+                createTask("bill"),
+                "first"),
+            connectItems("fork", "second"));
+    Modification.Builder modification = Modification.newBuilder();
+    switch (instruction) {
+      case "skip" -> modification.addSkips(selectId("first"));
+      case "move" -> modification = createMove("first", "ship");
+      default -> modification.addTerminations(selectKey(repair.getElementKey(key, "first")));
+    }
+    assertThat(client.getActiveElementIds(key)).containsExactlyInAnyOrder("first", "second");
+
+    repair.modifyInstance(key, modification);
+
+    assertThat(client.queryInstance(key).getInstance().getIncidentsList()).isEmpty();
+    assertThat(client.activateJobs("ship")).hasSize(shipCount);
+  }
+
+  @Test
+  void keyOfAListenerIsRefusedWithItsOwner() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createTask("a", Models.createListeners("execution", "start l"))));
+    long listenerKey = client.activateJob("l").getLease().getJobKey();
+
+    assertRejected(
+        key,
+        Modification.newBuilder().addTerminations(selectKey(listenerKey)),
+        INVALID_ARGUMENT,
+        "a listener of serviceTask 'a'");
+  }
+
+  private long startLoop(boolean isSequential) {
+    return deployAndStart(
+        "{'items':[1,2,3]}",
+        connectItems(
+            START,
+            createNode(
+                "serviceTask",
+                "x",
+                createExtensions(Models.createJobType("x")),
+                createLoop(isSequential, "outputCollection='costs' outputElement='=cost'", "")),
+            createTask("after")));
+  }
+
   private void assertRejected(
       long key, Modification.Builder modification, Response.Status status, String cause) {
     repair.assertRejected(key, repair.createModifyRequest(key, modification), status, cause);

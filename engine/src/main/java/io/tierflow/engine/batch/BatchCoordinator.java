@@ -7,6 +7,7 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.BatchMessage;
 import io.tierflow.engine.schema.SlotCommand;
@@ -34,10 +35,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Orders and reports can be lost, repeated and delayed for any time. A worker obeys only an
  * order with its latest token, which was therefore made after its last order and its last new slot.
  * Only the reports of the current round count, so no later order has a slot that counts as done.
+ *
+ * <p>A worker starts only once it has the batch's creation. The coordinator delays those, and so
+ * bounds their memory on every node, whatever the number of partitions.
  */
 public final class BatchCoordinator {
   private static final long ROUND_INTERVAL_MILLIS = 100;
   private static final long ROUND_TIMEOUT_MILLIS = 2_000;
+
+  /** The creations in all unanswered orders. Beyond it, each batch sends one per round. */
+  private static final int MAX_SENT_CREATION_BYTES = 4 << 20;
+
+  private static final int LARGE_CREATION_BYTES = 64 << 10;
+  private static final int MAX_RUNNING_LARGE_COUNT = 4;
 
   private final EngineHost host;
   private final DueIndex index;
@@ -62,6 +72,7 @@ public final class BatchCoordinator {
       batch.reports.add(message.getReport());
       batch.lastReportsByPartition.put(message.getPartitionId(), message);
       batch.awaitedPartitionIds.remove(message.getPartitionId());
+      batch.creationReceiverIds.remove(message.getPartitionId());
     }
   }
 
@@ -101,6 +112,11 @@ public final class BatchCoordinator {
     long roundStartMillis = host.getMonotonicMillis() - ROUND_TIMEOUT_MILLIS;
     boolean isSubmitted;
 
+    /** 0 until it is read. */
+    int creationBytes;
+
+    final Set<Integer> creationReceiverIds = new HashSet<>();
+
     DrivenBatch(long batchKey) {
       this.batchKey = batchKey;
     }
@@ -131,16 +147,22 @@ public final class BatchCoordinator {
         return;
       }
       BatchMessage.Order order = BatchMessage.Order.newBuilder().setMode(batch.getMode()).build();
+      Map<Integer, BitSet> slotsByPartition = groupByPartition(pendingSlots);
+      if (creationBytes == 0) {
+        creationBytes = batch.readCreation().size();
+      }
       boolean sendsCreation =
           batch.getMode() == BatchMode.RUN
-              && lastReportsByPartition.values().stream()
-                  .anyMatch(last -> last.getReport().getNeedsCreation());
-      BatchChange.Creation creation = sendsCreation ? batch.readCreation() : null;
+              && slotsByPartition.keySet().stream().anyMatch(this::needsCreation)
+              && (!isLarge() || isAmongFirstLarge());
+      BatchChange.Creation creation =
+          sendsCreation
+              ? Records.parseRecord(BatchChange.Creation.parser(), batch.readCreation())
+              : null;
       long nextRoundKey = transaction.generateKey();
       transaction.runAfterSuccess(() -> {
         beginRound(nextRoundKey, order.getMode());
-        groupByPartition(pendingSlots)
-            .forEach((partitionId, slots) -> sendOrder(partitionId, slots, creation));
+        slotsByPartition.forEach((partitionId, slots) -> sendOrder(partitionId, slots, creation));
       });
     }
 
@@ -157,6 +179,31 @@ public final class BatchCoordinator {
       isSubmitted = false;
       reports.clear();
       awaitedPartitionIds.clear();
+      creationReceiverIds.clear();
+    }
+
+    private boolean needsCreation(int partitionId) {
+      BatchMessage last = lastReportsByPartition.get(partitionId);
+      return last != null && last.getReport().getNeedsCreation();
+    }
+
+    private boolean isLarge() {
+      return creationBytes > LARGE_CREATION_BYTES && roundMode == BatchMode.RUN;
+    }
+
+    private boolean maySendCreation() {
+      long sentBytes = 0;
+      for (DrivenBatch batch : batchesByKey.values()) {
+        sentBytes += (long) batch.creationBytes * batch.creationReceiverIds.size();
+      }
+      return sentBytes < MAX_SENT_CREATION_BYTES || creationReceiverIds.isEmpty();
+    }
+
+    private boolean isAmongFirstLarge() {
+      return batchesByKey.values().stream()
+          .filter(DrivenBatch::isLarge)
+          .limit(MAX_RUNNING_LARGE_COUNT)
+          .anyMatch(this::equals);
     }
 
     private Map<Integer, BitSet> groupByPartition(BitSet slots) {
@@ -179,7 +226,8 @@ public final class BatchCoordinator {
               .setPartitionId(partitionId)
               .setToken(last.getToken());
       message.getOrderBuilder().setMode(roundMode).setSlots(BatchKeys.encodeSlots(slots));
-      if (creation != null && last.getReport().getNeedsCreation()) {
+      if (creation != null && needsCreation(partitionId) && maySendCreation()) {
+        creationReceiverIds.add(partitionId);
         message.getOrderBuilder().setCreation(creation);
       }
       awaitedPartitionIds.add(partitionId);

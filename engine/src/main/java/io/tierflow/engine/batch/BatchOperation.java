@@ -61,6 +61,9 @@ final class BatchOperation {
   /** A modification with such ids applies only to the instances that are at one of them. */
   private final Set<String> selectedIds = new HashSet<>();
 
+  /** Only a termination selects the tokens that wait at a join. */
+  private final Set<String> terminatedIds = new HashSet<>();
+
   BatchOperation(long batchKey, BatchChange.Creation creation) {
     this.batchKey = batchKey;
     definition = creation.getDefinition();
@@ -75,6 +78,9 @@ final class BatchOperation {
     Batches.findRequiredValues(definition.getFilter(), FilterCondition.Field.INSTANCE_KEY)
         .forEach(key -> processKeys.add(Long.parseLong(key)));
     Modification modification = definition.getModify();
+    modification
+        .getTerminationsList()
+        .forEach(selector -> terminatedIds.add(selector.getElementId()));
     Stream.of(
             modification.getTerminationsList().stream(),
             modification.getSkipsList().stream(),
@@ -231,9 +237,12 @@ final class BatchOperation {
         getFilteredProcess(element), hasIncidentItems() ? element : null)) {
       return false;
     }
+    ElementSearch search = new ElementSearch(element);
     for (String elementId : selectedIds) {
       if (element.getDefinition().process().findElement(elementId) instanceof FlowNode node
-          && !new ElementSearch(element).listInstances(node).isEmpty()) {
+          && (!search.listInstances(node).isEmpty()
+              || (terminatedIds.contains(elementId)
+                  && !search.listScopesWithTokensAt(node).isEmpty()))) {
         return true;
       }
     }

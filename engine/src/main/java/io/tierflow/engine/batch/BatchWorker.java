@@ -94,20 +94,26 @@ public final class BatchWorker {
 
   private BatchMessage.Report.Builder obeyOrder(Session session, BatchMessage message) {
     BatchMessage.Order order = message.getOrder();
-    if (order.hasCreation() && session.operation == null) {
-      session.operation = new BatchOperation(message.getBatchKey(), order.getCreation());
+    if (order.getMode() != BatchMode.RUN) {
+      session.operation = null;
+    } else if (order.hasCreation() && session.operation == null) {
+      session.operation = SharedOperations.getOperation(message.getBatchKey(), order.getCreation());
     }
     if (session.pass != null && session.pass.getMode() != order.getMode()) {
       session.closePass();
     }
-    BatchOperation operation = order.getMode() == BatchMode.RUN ? session.operation : null;
     if (session.pass == null) {
-      if (order.getMode() == BatchMode.RUN && operation == null) {
-        return BatchMessage.Report.newBuilder();
-      }
-      session.pass =
-          new SlotPass(executor, pacer, message.getBatchKey(), order.getMode(), operation);
+      session.pass = new SlotPass(executor, pacer, message.getBatchKey(), order.getMode());
     }
-    return session.pass.assignSlots(BatchKeys.parseSlots(order.getSlots()));
+    long runningCount =
+        sessionsByBatchKey.values().stream().filter(other -> other.operation != null).count();
+    BatchMessage.Report.Builder report =
+        session.pass.assignSlots(
+            BatchKeys.parseSlots(order.getSlots()), session.operation, (int) runningCount);
+    // The session outlasts its batch, and any number of batches can end within its timeout.
+    if (session.pass.tryReleaseOperation()) {
+      session.operation = null;
+    }
+    return report;
   }
 }

@@ -47,8 +47,10 @@ final class SlotPass {
   private final long batchKey;
   private final BatchMode mode;
 
-  /** Null in every mode but RUN. */
-  private final @Nullable BatchOperation operation;
+  /** Null in every mode but RUN, which starts no slot without it. */
+  private @Nullable BatchOperation operation;
+
+  private int maxRunningCount = MAX_RUNNING_SLOTS;
 
   /** The ordered and owned slots that have not been probed. */
   private final BitSet unprobedSlots = new BitSet();
@@ -61,26 +63,37 @@ final class SlotPass {
   private boolean isProbing;
   private int probedSlotCount = MIN_PROBED_SLOTS;
 
-  SlotPass(
-      TransactionExecutor executor,
-      BatchPacer pacer,
-      long batchKey,
-      BatchMode mode,
-      @Nullable BatchOperation operation) {
+  SlotPass(TransactionExecutor executor, BatchPacer pacer, long batchKey, BatchMode mode) {
     this.executor = executor;
     this.host = executor.services().host();
     this.pacer = pacer;
     this.batchKey = batchKey;
     this.mode = mode;
-    this.operation = operation;
   }
 
   BatchMode getMode() {
     return mode;
   }
 
-  /** Replaces the ordered slots, and reports on those. */
-  BatchMessage.Report.Builder assignSlots(BitSet slots) {
+  /** Returns false, and keeps the operation, unless all ordered slots are done. */
+  boolean tryReleaseOperation() {
+    boolean isDone =
+        unprobedSlots.isEmpty()
+            && !isProbing
+            && progressBySlot.values().stream().allMatch(progress -> progress.isDone);
+    operation = isDone ? null : operation;
+    return isDone;
+  }
+
+  /**
+   * Replaces the ordered slots, and reports on those.
+   *
+   * @param batchCount the running batches of the partition, which share its concurrent reads
+   */
+  BatchMessage.Report.Builder assignSlots(
+      BitSet slots, @Nullable BatchOperation operation, int batchCount) {
+    this.operation = operation;
+    maxRunningCount = Math.ceilDiv(MAX_RUNNING_SLOTS, Math.max(1, batchCount));
     removeSlots(progress -> !slots.get(progress.slot) || progress.hasFailed);
     unprobedSlots.clear();
     slots.stream()
@@ -113,7 +126,10 @@ final class SlotPass {
   }
 
   private void startSlots() {
-    while (runningSlots.size() < MAX_RUNNING_SLOTS && !waitingSlots.isEmpty()) {
+    if (mode == BatchMode.RUN && operation == null) {
+      return;
+    }
+    while (runningSlots.size() < maxRunningCount && !waitingSlots.isEmpty()) {
       SlotProgress progress = waitingSlots.remove();
       runningSlots.add(progress);
       Runnable onStopped =
@@ -134,6 +150,7 @@ final class SlotPass {
 
   /** Reads the first record of each slot's cursor and items, and of its candidates. */
   private void probeSlots() {
+    BatchOperation operation = this.operation;
     List<SlotProgress> probed =
         unprobedSlots.stream().limit(probedSlotCount).mapToObj(SlotProgress::new).toList();
     List<KeyRange> ranges = new ArrayList<>();

@@ -98,10 +98,9 @@ final class StoredBatch {
     return record.getTaskDueMillis();
   }
 
-  BatchChange.Creation readCreation() {
-    return requireNonNull(
-        Records.readRecord(
-            transaction, BatchKeys.createCreationKey(getKey()), BatchChange.Creation.parser()));
+  /** Returns the serialized {@link BatchChange.Creation}. */
+  ByteString readCreation() {
+    return requireNonNull(transaction.get(BatchKeys.createCreationKey(getKey())));
   }
 
   BatchView describeBatch() {

@@ -3,6 +3,7 @@ package io.tierflow.engine.repair;
 import static io.tierflow.engine.repair.AtomicChange.createInvalidArgument;
 import static io.tierflow.engine.repair.AtomicChange.createInvalidState;
 
+import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.BoundaryEvent;
 import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.EventBasedGateway;
@@ -15,24 +16,43 @@ import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.flow.Compensations;
 import io.tierflow.engine.execution.flow.Events;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.protocol.schema.Activation;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Activates elements of one process instance without a token, and creates their missing scopes. */
 final class Activations {
+  private record ScopeId(Element parent, FlowNode node) {}
+
+  /** The variables of one instruction. All copies share the values, and a scope gets one. */
+  private record VariableCopies(List<JsonVariable> variables, Set<Element> scopes) {}
+
   private final FlowContext execution;
   private final Element process;
+  private final RepairBudget budget;
+  private final Map<ScopeId, List<Element>> scopesById = new HashMap<>();
+  private final IdentityHashMap<Activation.ScopedVariables, VariableCopies> copiesByInstruction =
+      new IdentityHashMap<>();
+  private @Nullable List<Element> throwEvents;
   private final List<Element> activatedElements = new ArrayList<>();
   private final List<Element> createdScopes = new ArrayList<>();
   private final List<Element> resumedScopes = new ArrayList<>();
 
-  Activations(FlowContext execution, Element process) {
+  Activations(FlowContext execution, Element process, RepairBudget budget) {
+    this.budget = budget;
     this.execution = execution;
     this.process = process;
   }
@@ -73,17 +93,21 @@ final class Activations {
   void activateElement(Activation activation, Element ancestor, Predicate<Element> isReusable)
       throws Rejection {
     FlowNode node = getActivatableNode(activation.getElementId());
-    List<FlowNode> scopeNodes = ElementSearch.listScopes(node);
-    int depth = scopeNodes.indexOf(ancestor.getNode());
-    if (depth < 0) {
+    List<FlowNode> path = listPath(node);
+    int handlerDepth = findHandlerDepth(path);
+    int depth = path.subList(0, path.size() - 1).indexOf(ancestor.getNode());
+    boolean isThrowEvent = handlerDepth >= 0 && Compensations.isThrowEvent(ancestor.getNode());
+    if (depth < 0 && !isThrowEvent) {
       throw createInvalidArgument("the ancestor, " + ancestor + ", does not contain " + node);
     }
-    if (activatedElements.size() == ElementSearch.MAX_ELEMENT_COUNT) {
-      throw createInvalidState(
-          "it would activate more than " + ElementSearch.MAX_ELEMENT_COUNT + " elements");
-    }
-    Element scope = requireActive(ancestor, node);
-    for (FlowNode scopeNode : scopeNodes.subList(depth + 1, scopeNodes.size())) {
+    checkCount(activatedElements.size() + 1);
+    Element throwEvent =
+        isThrowEvent || depth >= handlerDepth
+            ? null
+            : findThrowEvent(ancestor, path.get(handlerDepth), isReusable);
+    Element scope = requireActive(throwEvent == null ? ancestor : throwEvent, node);
+    int startDepth = isThrowEvent || throwEvent != null ? handlerDepth : depth + 1;
+    for (FlowNode scopeNode : path.subList(startDepth, path.size() - 1)) {
       if (scopeNode instanceof MultiInstanceBody || scope.getNode() instanceof MultiInstanceBody) {
         throw createInvalidState(
             "%s is inside the multi-instance activity '%s'. Give one of its instances as the ancestor, or move a token within it"
@@ -93,16 +117,116 @@ final class Activations {
       scope = requireActive(getOrCreateScope(scope, scopeNode, isReusable), node);
     }
     resumeInterruptedScope(scope, node);
+    budget.chargeEntries(1);
     Element element = execution.getInterpreter().activateElement(scope, node);
+    if (element.getNode() instanceof FlowContainer) {
+      // A later instruction for one of its elements finds it, and is refused.
+      scopesById.remove(new ScopeId(scope, node));
+    }
     if (node instanceof EventSubProcess subProcess) {
       element.editDetails().setStartEventIndex(subProcess.getStartEvent().getIndex());
     }
     activatedElements.add(element);
-    for (Activation.ScopedVariables variables : activation.getVariablesList()) {
-      findVariableScope(element, variables.getScopeId())
-          .getVariables()
-          .setLocal(Records.splitVariables(variables.getVariables()));
+    for (Activation.ScopedVariables instruction : activation.getVariablesList()) {
+      setVariables(findVariableScope(element, instruction.getScopeId()), instruction);
     }
+  }
+
+  static void checkCount(int activationCount) throws Rejection {
+    if (activationCount > ElementSearch.MAX_ELEMENT_COUNT) {
+      throw createInvalidState(
+          "it would activate more than " + ElementSearch.MAX_ELEMENT_COUNT + " elements");
+    }
+  }
+
+  /** Returns the innermost element around {@code source} that can contain {@code elementId}. */
+  Element inferAncestor(Element source, String elementId) throws Rejection {
+    List<FlowNode> path = listPath(getNode(elementId));
+    List<FlowNode> scopeNodes = path.subList(0, path.size() - 1);
+    Element throwEvent = null;
+    Element ancestor = source.getParent();
+    for (; !scopeNodes.contains(ancestor.getNode()); ancestor = ancestor.getParent()) {
+      if (throwEvent == null && Compensations.isThrowEvent(ancestor.getNode())) {
+        throwEvent = ancestor;
+      }
+    }
+    return throwEvent != null && path.indexOf(ancestor.getNode()) < findHandlerDepth(path)
+        ? throwEvent
+        : ancestor;
+  }
+
+  private static List<FlowNode> listPath(FlowNode node) {
+    List<FlowNode> path = ElementSearch.listScopes(node);
+    path.add(node);
+    return path;
+  }
+
+  /** Returns the index of the innermost compensation handler in {@code path}, or -1. */
+  private static int findHandlerDepth(List<FlowNode> path) {
+    int depth = path.size() - 1;
+    while (depth >= 0 && !ElementSearch.isHandler(path.get(depth))) {
+      depth--;
+    }
+    return depth;
+  }
+
+  /**
+   * Returns the compensation throw event that is to wait for {@code handler}, or null. A handler
+   * beside that event would leave it without a child, and so end its token.
+   */
+  private @Nullable Element findThrowEvent(
+      Element ancestor, FlowNode handler, Predicate<Element> isReusable) throws Rejection {
+    if (throwEvents == null) {
+      throwEvents =
+          new ElementSearch(process)
+              .listLiveElements().stream()
+                  .filter(element ->
+                      Compensations.isThrowEvent(element.getNode())
+                          && element.getState() == ElementState.ACTIVE)
+                  .toList();
+    }
+    List<Element> candidates =
+        throwEvents.stream()
+            .filter(event -> isReusable.test(event) && isWithin(event, ancestor))
+            .toList();
+    List<Element> owners =
+        candidates.stream().filter(event -> !listChildren(event, handler).isEmpty()).toList();
+    candidates = owners.isEmpty() ? candidates : owners;
+    if (candidates.size() > 1) {
+      throw createInvalidArgument(
+          "%d compensation throw events are active. Give one of them as the ancestor for %s"
+              .formatted(candidates.size(), handler));
+    }
+    return candidates.isEmpty() ? null : candidates.getFirst();
+  }
+
+  private static boolean isWithin(Element element, Element ancestor) {
+    return element.equals(ancestor)
+        || (!element.isProcess() && isWithin(element.getParent(), ancestor));
+  }
+
+  private void setVariables(Element scope, Activation.ScopedVariables instruction)
+      throws Rejection {
+    VariableCopies copies =
+        copiesByInstruction.computeIfAbsent(
+            instruction,
+            _ ->
+                new VariableCopies(
+                    Records.splitVariables(instruction.getVariables()), new HashSet<>()));
+    if (copies.scopes().add(scope)) {
+      budget.chargeVariables(copies.variables());
+      scope.getVariables().setLocal(copies.variables());
+    }
+  }
+
+  /** Returns the instances of {@code node} in {@code parent}, with the created scopes. */
+  private List<Element> listChildren(Element parent, FlowNode node) {
+    return scopesById.computeIfAbsent(
+        new ScopeId(parent, node),
+        _ ->
+            parent.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream()
+                .filter(child -> child.getNode().equals(node))
+                .collect(Collectors.toCollection(ArrayList::new)));
   }
 
   /**
@@ -143,8 +267,9 @@ final class Activations {
   }
 
   /** A token outside its event sub-processes undoes the interruption of {@code scope}. */
-  private void resumeInterruptedScope(Element scope, FlowNode child) {
+  private void resumeInterruptedScope(Element scope, FlowNode child) throws Rejection {
     if (scope.getDetails().getInterrupted() && !(child instanceof EventSubProcess)) {
+      budget.chargeEntries(ElementMapping.listEvents(scope.getNode()).size());
       scope.editDetails().clearInterrupted();
       resumedScopes.add(scope);
     }
@@ -158,10 +283,7 @@ final class Activations {
 
   private Element getOrCreateScope(Element parent, FlowNode node, Predicate<Element> isReusable)
       throws Rejection {
-    List<Element> candidates =
-        parent.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream()
-            .filter(child -> child.getNode().equals(node) && isReusable.test(child))
-            .toList();
+    List<Element> candidates = listChildren(parent, node).stream().filter(isReusable).toList();
     if (candidates.size() > 1) {
       throw createInvalidArgument(
           "%s has %d active instances. Give one of them as the ancestor"
@@ -170,7 +292,9 @@ final class Activations {
     if (candidates.size() == 1) {
       return candidates.getFirst();
     }
+    budget.chargeEntries(1 + ElementMapping.listEvents(node).size());
     Element scope = parent.addChild(node);
+    listChildren(parent, node).add(scope);
     execution.getEventRecorder().recordActivation(scope);
     scope.setState(ElementState.ACTIVE);
     createdScopes.add(scope);

@@ -1,6 +1,7 @@
 package io.tierflow.engine.repair;
 
 import io.tierflow.bpmn.expression.LimitExceededException;
+import io.tierflow.engine.api.TransactionLimitException;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.StepGuard;
@@ -93,7 +94,7 @@ public final class AtomicChange {
     if (failure instanceof Rollback rollback) {
       return rollback.status;
     }
-    if (failure instanceof LimitExceededException) {
+    if (failure instanceof LimitExceededException || failure instanceof TransactionLimitException) {
       return Response.Status.FAILED_PRECONDITION;
     }
     execution

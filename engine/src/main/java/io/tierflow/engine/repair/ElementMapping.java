@@ -26,6 +26,7 @@ import io.tierflow.protocol.schema.MigrationPlan;
 import io.tierflow.protocol.schema.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ public final class ElementMapping {
   private final Definition target;
   private final boolean mapsEqualIds;
   private final Map<String, String> targetIdsBySourceId = new HashMap<>();
+
+  /** The instances of one node share these. */
+  private final Map<FlowNode, Map<FlowNode, FlowNode>> eventTargetsByNode = new HashMap<>();
 
   ElementMapping(Definition source, Definition target, MigrationPlan plan) throws Rejection {
     this.target = target;
@@ -106,7 +110,17 @@ public final class ElementMapping {
    * itself. An event that only has an equal id is unmapped if {@code mapped} cannot keep its wait.
    */
   Map<FlowNode, FlowNode> mapEvents(FlowNode source, FlowNode mapped) throws Rejection {
-    Map<FlowNode, FlowNode> targetsByEvent = new HashMap<>();
+    Map<FlowNode, FlowNode> targetsByEvent = eventTargetsByNode.get(source);
+    if (targetsByEvent == null) {
+      targetsByEvent = computeEventTargets(source, mapped);
+      eventTargetsByNode.put(source, targetsByEvent);
+    }
+    return targetsByEvent;
+  }
+
+  private Map<FlowNode, FlowNode> computeEventTargets(FlowNode source, FlowNode mapped)
+      throws Rejection {
+    Map<FlowNode, FlowNode> targetsByEvent = new LinkedHashMap<>();
     targetsByEvent.put(source, mapped);
     List<CatchEvent> targetEvents = listEvents(mapped);
     for (CatchEvent event : listEvents(source)) {
@@ -154,11 +168,12 @@ public final class ElementMapping {
     return mapped;
   }
 
-  /** Returns the activity whose handler compensates a completion of {@code source}, or null. */
+  /** Returns the activity as whose completion one of {@code source} counts, or null. */
   @Nullable Activity findCompensatedActivity(Activity source) {
     BpmnElement mapped = findTarget(source);
     for (FlowNode sibling :
-        source.getFlowScope() instanceof FlowContainer scope
+        source.getCompensationHandler() != null
+                && source.getFlowScope() instanceof FlowContainer scope
             ? scope.getChildren()
             : List.<FlowNode>of()) {
       if (mapped == null
@@ -169,9 +184,7 @@ public final class ElementMapping {
         mapped = mappedEvent.getAttachedTo();
       }
     }
-    return mapped instanceof Activity activity && activity.getCompensationHandler() != null
-        ? activity
-        : null;
+    return mapped instanceof Activity activity ? activity : null;
   }
 
   @Nullable BpmnElement findTarget(BpmnElement source) {

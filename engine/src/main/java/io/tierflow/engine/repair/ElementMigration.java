@@ -5,21 +5,33 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.CatchEvent;
+import io.tierflow.bpmn.model.DecisionTask;
+import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.EventSubProcess;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.FormLink;
+import io.tierflow.bpmn.model.Gateway;
 import io.tierflow.bpmn.model.InclusiveGateway;
+import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.LoopDefinition;
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.PassThroughTask;
+import io.tierflow.bpmn.model.ReceiveTask;
+import io.tierflow.bpmn.model.ScriptTask;
 import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.model.ThrowEvent;
+import io.tierflow.bpmn.model.UserTask;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.flow.Compensations;
 import io.tierflow.engine.execution.flow.Events;
 import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.execution.timer.TimerEntries;
@@ -34,12 +46,14 @@ import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.HeldRecords;
 import io.tierflow.engine.state.instance.Subscription;
+import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -55,9 +69,18 @@ final class ElementMigration {
   private final Definition source;
   private final Map<FlowNode, FlowNode> targetsByEvent;
 
+  private final RepairBudget budget;
+
+  /** Read before any is written, since a read searches the instance's written records. */
+  private final ByteString incidentRecord;
+
+  private final ByteString userTaskRecord;
+
   /** Must precede the migration of any element of the process. */
-  ElementMigration(FlowContext execution, Element element, ElementMapping mapping)
+  ElementMigration(
+      FlowContext execution, Element element, ElementMapping mapping, RepairBudget budget)
       throws Rejection {
+    this.budget = budget;
     this.execution = execution;
     this.element = element;
     this.mapping = mapping;
@@ -67,6 +90,9 @@ final class ElementMigration {
     checkFlowScope();
     checkLoop();
     targetsByEvent = mapping.mapEvents(sourceNode, targetNode);
+    incidentRecord = element.hasIncident() ? readRecord(createIncidentKey()) : ByteString.EMPTY;
+    userTaskRecord =
+        element.getDetails().getUserTask() ? readRecord(createUserTaskKey()) : ByteString.EMPTY;
   }
 
   void migrateState(Definition target) throws Rejection {
@@ -85,22 +111,53 @@ final class ElementMigration {
     }
     migrateTimers();
     migrateFailedEvents();
-    migrateJoins();
     migrateCompensations();
-    migrateStartEvent();
     if (element.getDetails().getRepetitionsCount() > 0) {
       element.editDetails().clearRepetitions();
     }
     migrateIncident(target);
-    migrateUserTask(target);
+    migrateStateOfKind(target);
+  }
+
+  /** It has no default, so a new kind of element does not compile without a decision here. */
+  private void migrateStateOfKind(Definition target) throws Rejection {
+    ResultMigration result = new ResultMigration(element, sourceNode, budget);
+    result.migrateLoopVariables();
+    switch (targetNode) {
+      case FlowContainer container -> {
+        migrateJoins();
+        migrateStartEvent(container);
+      }
+      case UserTask _ -> {
+        migrateUserTask(target);
+        result.mergeUnmappedResult();
+      }
+      case JobTask _, ReceiveTask _, ScriptTask _, DecisionTask _, CallActivity _, CatchEvent _ ->
+          result.mergeUnmappedResult();
+      case ThrowEvent event -> {
+        if (event.getDefinition() instanceof EventDefinition.MessageJob) {
+          result.mergeUnmappedResult();
+        }
+      }
+      // These get no result, and have only the state that all kinds share.
+      case MultiInstanceBody _, PassThroughTask _, Gateway _, Listener _ -> {}
+    }
   }
 
   /** An element that has not started opens all its waits when its incident is resolved. */
-  void openNewWaits() throws StepFailure {
+  void openNewWaits() throws Rejection, StepFailure {
+    for (Map.Entry<FlowNode, FlowNode> mapped : targetsByEvent.entrySet()) {
+      if (TimerMigration.changesSchedule(mapped.getKey(), mapped.getValue())) {
+        boolean canWait =
+            element.getState() == ElementState.ACTIVE && canWaitFor((CatchEvent) mapped.getValue());
+        new TimerMigration(execution, element).replaceCycle(mapped.getValue(), canWait);
+      }
+    }
     for (CatchEvent event : ElementMapping.listEvents(targetNode)) {
       if (element.getState() == ElementState.ACTIVE
           && !targetsByEvent.containsValue(event)
           && canWaitFor(event)) {
+        budget.chargeEntries(1);
         execution.getEvents().subscribeEvent(element, event, event.getDefinition());
       }
     }
@@ -137,10 +194,10 @@ final class ElementMigration {
       LoopDefinition before = body.getLoop();
       LoopDefinition after = ((MultiInstanceBody) targetNode).getLoop();
       if (before.sequential() != after.sequential()
-          || (before.inputElement() == null) != (after.inputElement() == null)
+          || !Objects.equals(before.inputElement(), after.inputElement())
           || (before.outputElement() == null) != (after.outputElement() == null)) {
         throw createInvalidState(
-            "the active %s and its target differ in being sequential, or in having an input or output element"
+            "the active %s and its target differ in being sequential, in the input element, or in having an output element"
                 .formatted(sourceNode));
       }
     }
@@ -174,10 +231,9 @@ final class ElementMigration {
   }
 
   /** A container that waits for its incident or its listeners has yet to run its start event. */
-  private void migrateStartEvent() throws Rejection {
-    if (!(targetNode instanceof FlowContainer container)
-        || (element.getState() != ElementState.ACTIVATING
-            && element.getState() != ElementState.STARTING)) {
+  private void migrateStartEvent(FlowContainer container) throws Rejection {
+    if (element.getState() != ElementState.ACTIVATING
+        && element.getState() != ElementState.STARTING) {
       return;
     }
     int sourceIndex = element.getDetails().getStartEventIndex();
@@ -244,7 +300,9 @@ final class ElementMigration {
     for (IndexCount completions : element.getDetails().getCompensationsList()) {
       Activity mapped =
           mapping.findCompensatedActivity((Activity) source.getNode(completions.getIndex()));
-      if (mapped != null) {
+      if (mapped != null
+          && (mapped.getCompensationHandler() != null
+              || Compensations.recordsAllCompletions(element))) {
         countsByIndex.merge(mapped.getIndex(), completions.getCount(), Integer::sum);
       }
     }
@@ -255,39 +313,59 @@ final class ElementMigration {
 
   private void migrateIncident(Definition target) {
     if (element.hasIncident()) {
-      ByteString key = RecordKind.INCIDENT.createKey(element.getDetails().getIncidentKey());
       IncidentRecord.Builder record =
-          Records.parseRecord(
-              IncidentRecord.parser(), HeldRecords.readRecord(element.getInstance(), key))
-              .toBuilder();
+          Records.parseRecord(IncidentRecord.parser(), incidentRecord).toBuilder();
       record.getViewBuilder().setDefinition(target.metadata()).setElementId(targetNode.getId());
       execution
           .getListedRecords()
-          .putRecord(element.getInstance(), key, record.build().toByteString());
+          .putRecord(element.getInstance(), createIncidentKey(), record.build().toByteString());
     }
   }
 
   private void migrateUserTask(Definition target) {
-    if (element.getDetails().getUserTask()) {
-      ByteString key = RecordKind.USER_TASK.createKey(element.getKey());
-      UserTaskView.Builder view =
-          Records.parseRecord(
-              UserTaskView.parser(), HeldRecords.readRecord(element.getInstance(), key))
-              .toBuilder();
-      if (!view.hasProperties()) {
-        view.setProperties(
-            requireNonNull(
-                UserTasks.restoreProperties(
-                    execution.getState(), element.getInstance(), element.getKey())));
-      }
-      view.setDefinition(target.metadata())
-          .setElementId(targetNode.getId())
-          .getPropertiesBuilder()
-          .setName(targetNode.getName())
-          .setProcessName(target.process().getName());
-      execution
-          .getListedRecords()
-          .putRecord(element.getInstance(), key, view.build().toByteString());
+    if (!element.getDetails().getUserTask()) {
+      return;
     }
+    UserTaskView.Builder view =
+        Records.parseRecord(UserTaskView.parser(), userTaskRecord).toBuilder();
+    FormLink sourceLink = source.process().getFormsByElementId().get(sourceNode.getId());
+    // A record without properties has no form key, even if it has a form.
+    if (view.getFormKey() == 0
+        && (view.hasProperties() || sourceLink == null)
+        && !Objects.equals(
+            sourceLink, target.process().getFormsByElementId().get(targetNode.getId()))
+        && execution.getTransaction().getFeatureLevel() >= 5) {
+      view.setIgnoresFormLink(true);
+    }
+    if (!view.hasProperties()) {
+      view.setProperties(
+          requireNonNull(
+              UserTasks.restoreProperties(
+                  execution.getState(), element.getInstance(), element.getKey())));
+    }
+    view.setDefinition(target.metadata()).setElementId(targetNode.getId());
+    setNames(view.getPropertiesBuilder(), target);
+    if (element.getDetails().hasTaskTransition()) {
+      setNames(element.editDetails().getTaskTransitionBuilder().getPropertiesBuilder(), target);
+    }
+    execution
+        .getListedRecords()
+        .putRecord(element.getInstance(), createUserTaskKey(), view.build().toByteString());
+  }
+
+  private void setNames(UserTaskProperties.Builder properties, Definition target) {
+    properties.setName(targetNode.getName()).setProcessName(target.process().getName());
+  }
+
+  private ByteString createIncidentKey() {
+    return RecordKind.INCIDENT.createKey(element.getDetails().getIncidentKey());
+  }
+
+  private ByteString createUserTaskKey() {
+    return RecordKind.USER_TASK.createKey(element.getKey());
+  }
+
+  private ByteString readRecord(ByteString key) {
+    return HeldRecords.readRecord(element.getInstance(), key);
   }
 }

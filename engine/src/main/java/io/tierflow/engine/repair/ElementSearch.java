@@ -1,16 +1,24 @@
 package io.tierflow.engine.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.Gateway;
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.instance.Element;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** Visits the elements of one process instance, up to a number that one transaction can read. */
 public final class ElementSearch {
   public static final int MAX_ELEMENT_COUNT = 10_000;
+
+  private static final int MAX_UNPREFETCHED_COUNT = 16;
 
   private final Element process;
 
@@ -26,12 +34,34 @@ public final class ElementSearch {
   /** Returns the live instances of {@code node}. It reads only the scopes that can contain one. */
   public List<Element> listInstances(FlowNode node) throws Rejection {
     List<FlowNode> scopes = listScopes(node);
-    boolean isHandler = node instanceof Activity activity && activity.isForCompensation();
+    boolean isInHandler = isHandler(node) || scopes.stream().anyMatch(ElementSearch::isHandler);
     // A compensation handler runs inside its throw event, which can be in any scope.
-    return listElements(scope -> scope.isLive() && (isHandler || scopes.contains(scope.getNode())))
+    return listElements(
+            scope -> scope.isLive() && (isInHandler || scopes.contains(scope.getNode())))
         .stream()
         .filter(element -> element.isLive() && element.getNode().equals(node))
         .toList();
+  }
+
+  /** Returns the scopes in which tokens wait at {@code node}. */
+  public List<Element> listScopesWithTokensAt(FlowNode node) throws Rejection {
+    return node instanceof Gateway
+        ? listInstances(requireNonNull(node.getFlowScope())).stream()
+            .filter(scope ->
+                scope.getDetails().getJoinTokensList().stream()
+                    .anyMatch(tokens -> waitsAt(tokens, node)))
+            .toList()
+        : List.of();
+  }
+
+  static boolean waitsAt(IndexCount tokens, FlowNode gateway) {
+    return gateway.getIncoming().stream().anyMatch(flow -> flow.getIndex() == tokens.getIndex());
+  }
+
+  static boolean isHandler(FlowNode node) {
+    return node instanceof Activity activity
+        && activity.isForCompensation()
+        && !(node.getFlowScope() instanceof MultiInstanceBody);
   }
 
   /** Returns the flow scopes of {@code node}, the process first. */
@@ -58,6 +88,7 @@ public final class ElementSearch {
         child.prefetchFollowingElements();
         if (!child.isProcess() || !child.isLive()) {
           elements.add(child);
+          prepareDescent(child, isSearched, elements.size());
         }
         if (elements.size() > MAX_ELEMENT_COUNT) {
           throw AtomicChange.createInvalidState(
@@ -67,5 +98,29 @@ public final class ElementSearch {
       }
     }
     return elements;
+  }
+
+  /** A parked command keeps what it has read, so a long search reserves memory for that. */
+  private void prepareDescent(Element element, Predicate<Element> isSearched, int elementCount) {
+    if (isLarge(process) && isSearched.test(element)) {
+      element.prefetchFirstChild();
+    }
+    long byteCount = (long) elementCount * RepairBudget.ENTRY_BYTES;
+    if (byteCount % RepairBudget.UNRESERVED_BYTES == 0) {
+      process.getInstance().getState().getTransaction().reserveMemory(byteCount);
+    }
+  }
+
+  /**
+   * Loads the records of {@code elements} in one round of reads, since each miss repeats a repair.
+   */
+  void prefetchRecords(Collection<Element> elements) {
+    if (isLarge(process)) {
+      elements.forEach(Element::prefetchOwnRecords);
+    }
+  }
+
+  private static boolean isLarge(Element process) {
+    return process.getInstance().getElementCount() > MAX_UNPREFETCHED_COUNT;
   }
 }

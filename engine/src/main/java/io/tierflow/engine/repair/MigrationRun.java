@@ -37,8 +37,12 @@ public final class MigrationRun {
             .setBatchKey(batchKey)
             .setTargetDefinitionKey(target.getKey());
     List<ElementMigration> migrations = new ArrayList<>();
-    for (Element element : listElementsAfterRemovals()) {
-      ElementMigration migration = new ElementMigration(execution, element, mapping);
+    List<Element> elements = listElementsAfterRemovals();
+    new ElementSearch(process).prefetchRecords(elements);
+    new UnrecordedCompletions().checkNewHandlers(process, elements, mapping);
+    RepairBudget budget = new RepairBudget(execution.getTransaction());
+    for (Element element : elements) {
+      ElementMigration migration = new ElementMigration(execution, element, mapping, budget);
       migrations.add(migration);
       String targetId = migration.targetNode.getId();
       if (!element.getPublicElement().isProcess() && !targetId.equals(element.getNode().getId())) {

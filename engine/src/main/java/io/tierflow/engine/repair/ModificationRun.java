@@ -2,19 +2,18 @@ package io.tierflow.engine.repair;
 
 import static io.tierflow.engine.repair.AtomicChange.createInvalidArgument;
 import static io.tierflow.engine.repair.AtomicChange.createInvalidState;
-import static java.util.Objects.requireNonNull;
 
-import io.tierflow.bpmn.model.ConditionalGateway;
-import io.tierflow.bpmn.model.EventBasedGateway;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.bpmn.model.Gateway;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.event.OperationEvents;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Events;
+import io.tierflow.engine.execution.flow.JoinIncidents;
+import io.tierflow.engine.execution.flow.Joins;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.schema.LoopRecord;
@@ -26,9 +25,10 @@ import io.tierflow.protocol.schema.ElementMove;
 import io.tierflow.protocol.schema.ElementSelector;
 import io.tierflow.protocol.schema.Modification;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -41,15 +41,15 @@ public final class ModificationRun {
   private final Activations activations;
   private final Set<Element> terminatedElements = new LinkedHashSet<>();
 
-  /**
-   * These complete when they are empty. Any other scope that loses its last token is terminated.
-   */
-  private final Set<Element> scopesWithSkip = new HashSet<>();
+  private final Skips skips;
+  private final Map<Long, Element> elementsByKey = new HashMap<>();
 
   public ModificationRun(FlowContext execution, Element process) {
     this.execution = execution;
     this.process = process;
-    this.activations = new Activations(execution, process);
+    RepairBudget budget = new RepairBudget(execution.getTransaction());
+    this.activations = new Activations(execution, process, budget);
+    this.skips = new Skips(execution, budget);
   }
 
   /** Replaces the start event of a new instance, before its first step. */
@@ -72,6 +72,7 @@ public final class ModificationRun {
     for (ElementMove move : modification.getMovesList()) {
       activations.getActivatableNode(move.getTarget().getElementId());
       selectElements(move.getSource()).forEach(source -> moves.add(new SelectedMove(source, move)));
+      Activations.checkCount(moves.size());
     }
     for (ElementSelector selector : modification.getSkipsList()) {
       skippedElements.addAll(selectElements(selector));
@@ -81,7 +82,7 @@ public final class ModificationRun {
     for (ElementSelector selector : modification.getTerminationsList()) {
       selectElements(selector);
       if (selector.hasElementId()
-          && joinScopes.addAll(removeJoinTokens(activations.getNode(selector.getElementId())))) {
+          && tryRemoveJoinTokens(activations.getNode(selector.getElementId()), joinScopes)) {
         terminatedIds.add(selector.getElementId());
       }
     }
@@ -89,11 +90,13 @@ public final class ModificationRun {
     if (terminatedIds.isEmpty() && modification.getActivationsCount() == 0) {
       throw createInvalidState("none of the selected elements is active");
     }
+    new ElementSearch(process).prefetchRecords(terminatedElements);
     recordOperation(
         Operation.newBuilder()
             .setBatchKey(batchKey)
             .addAllActivatedElementIds(listActivatedIds(modification, moves))
             .addAllTerminatedElementIds(terminatedIds));
+    consumeDeadlockedTokens(joinScopes);
     for (Activation activation : modification.getActivationsList()) {
       activateAtGivenAncestor(activation);
     }
@@ -101,7 +104,7 @@ public final class ModificationRun {
       activateMoveTarget(selected.source(), selected.move());
     }
     for (Element element : skippedElements) {
-      takeOutgoingFlows(element);
+      skips.skipElement(element);
     }
     terminateElements(joinScopes);
     activations.openScopeWaits();
@@ -133,40 +136,53 @@ public final class ModificationRun {
   }
 
   private Element getElement(long key) throws Rejection {
-    Element indexed = execution.getState().findLiveElement(key);
-    // An element outside the instance's record has no key record unless it has a job or the like.
-    return (indexed == null ? new ElementSearch(process).listLiveElements() : List.of(indexed))
-        .stream()
-            .filter(element ->
-                element.getKey() == key
-                    && element.getPublicElement().equals(element)
-                    && element.getProcess().equals(process))
-            .findFirst()
-            .orElseThrow(() ->
-                createInvalidArgument("it has no active element instance with key '" + key + "'"));
+    Element element = elementsByKey.get(key);
+    element = element == null ? execution.getState().findLiveElement(key) : element;
+    if (element == null && elementsByKey.isEmpty()) {
+      // An element outside the instance's record has no key record unless it has a job or the like.
+      new ElementSearch(process)
+          .listLiveElements()
+          .forEach(live -> elementsByKey.put(live.getKey(), live));
+      element = elementsByKey.get(key);
+    }
+    boolean isCalledInstance =
+        element != null && element.isProcess() && !element.isRoot() && !element.equals(process);
+    if (element == null
+        || !(isCalledInstance ? element.getParent() : element).getProcess().equals(process)) {
+      throw createInvalidArgument("it has no active element instance with key '" + key + "'");
+    }
+    if (isCalledInstance || element.getNode() instanceof Listener) {
+      throw createInvalidArgument(
+          "the key '%d' is that of a %s of %s. Select that element instead"
+              .formatted(
+                  key, isCalledInstance ? "called instance" : "listener", element.getParent()));
+    }
+    return element;
   }
 
-  /** Removes the tokens that wait at {@code node}, and returns the scopes that had any. */
-  private List<Element> removeJoinTokens(FlowNode node) throws Rejection {
-    if (!(node instanceof Gateway)) {
-      return List.of();
-    }
-    List<Element> scopes = new ArrayList<>();
-    for (Element scope :
-        new ElementSearch(process).listInstances(requireNonNull(node.getFlowScope()))) {
+  /** Returns false if no token waits at {@code node}. Adds the scopes that had any. */
+  private boolean tryRemoveJoinTokens(FlowNode node, Set<Element> joinScopes) throws Rejection {
+    List<Element> scopes = new ElementSearch(process).listScopesWithTokensAt(node);
+    for (Element scope : scopes) {
       List<IndexCount> kept =
           scope.getDetails().getJoinTokensList().stream()
-              .filter(tokens ->
-                  node.getIncoming().stream()
-                      .noneMatch(flow -> flow.getIndex() == tokens.getIndex()))
+              .filter(tokens -> !ElementSearch.waitsAt(tokens, node))
               .toList();
-      if (kept.size() < scope.getDetails().getJoinTokensCount()) {
-        scope.editDetails().clearJoinTokens().addAllJoinTokens(kept);
-        execution.getInterpreter().scheduleElement(scope);
-        scopes.add(scope);
+      scope.editDetails().clearJoinTokens().addAllJoinTokens(kept);
+      execution.getInterpreter().scheduleElement(scope);
+    }
+    joinScopes.addAll(scopes);
+    return !scopes.isEmpty();
+  }
+
+  /** The element of a deadlocked join stands for the tokens that its firing would take. */
+  private void consumeDeadlockedTokens(Set<Element> joinScopes) {
+    for (Element element : terminatedElements) {
+      if (JoinIncidents.isIncidentOwner(element)) {
+        Joins.consumeTokens(execution, element.getParent(), element.getNode());
+        joinScopes.add(element.getParent());
       }
     }
-    return scopes;
   }
 
   private void activateAtGivenAncestor(Activation activation) throws Rejection {
@@ -181,33 +197,23 @@ public final class ModificationRun {
     if (source.isProcess()) {
       throw createInvalidArgument("the process itself cannot be moved");
     }
+    String targetId = move.getTarget().getElementId();
+    if (source.getNode().getFlowScope() instanceof MultiInstanceBody body
+        && body.getId().equals(targetId)) {
+      throw createInvalidArgument(
+          "%s is one item of a multi-instance activity, and cannot be repeated alone. Select '%s' by its id to repeat all items"
+              .formatted(source, targetId));
+    }
     switch (move.getAncestorRule()) {
       case SOURCE_PARENT ->
           activations.activateElement(move.getTarget(), source.getParent(), _ -> false);
-      case INFERRED -> {
-        List<FlowNode> scopes =
-            ElementSearch.listScopes(activations.getNode(move.getTarget().getElementId()));
-        Element ancestor = source.getParent();
-        while (!scopes.contains(ancestor.getNode())) {
-          ancestor = ancestor.getParent();
-        }
-        activations.activateElement(
-            move.getTarget(), ancestor, scope -> !terminatedElements.contains(scope));
-      }
+      case INFERRED ->
+          activations.activateElement(
+              move.getTarget(),
+              activations.inferAncestor(source, targetId),
+              scope -> !terminatedElements.contains(scope));
       default -> activateAtGivenAncestor(move.getTarget());
     }
-  }
-
-  private void takeOutgoingFlows(Element element) throws Rejection {
-    FlowNode node = element.getNode();
-    if (element.isProcess()
-        || node instanceof EventBasedGateway
-        || (node instanceof ConditionalGateway && node.getOutgoing().size() > 1)) {
-      throw createInvalidArgument(
-          node + " has no certain successor, so it cannot be skipped. Move its token instead");
-    }
-    scopesWithSkip.add(element.getParent());
-    execution.getInterpreter().takeFlows(element, node.getOutgoing());
   }
 
   private void terminateElements(Set<Element> joinScopes) throws Rejection, StepFailure {
@@ -240,7 +246,14 @@ public final class ModificationRun {
     if (scope.isLive()
         && !scope.hasLiveChildren()
         && scope.getDetails().getJoinTokensCount() == 0
-        && !scopesWithSkip.contains(scope)) {
+        && !skips.hasSkippedChild(scope)) {
+      LoopRecord loop = scope.getDetails().getLoop();
+      if (!loop.getStopped() && loop.getStartedCount() < loop.getItemCount()) {
+        throw createInvalidState(
+            "that would end %s before %d of its items have started. Skip the running item to continue with them, or also terminate '%s'"
+                .formatted(
+                    scope, loop.getItemCount() - loop.getStartedCount(), scope.getNode().getId()));
+      }
       terminateElement(scope);
       if (!scope.isRoot()) {
         terminateEmptyScopes(scope.getParent());
@@ -254,7 +267,8 @@ public final class ModificationRun {
           "that would terminate it, and a call activity created it. Terminate %s in process instance '%d' instead"
               .formatted(element.getParent(), element.getParent().getProcess().getKey()));
     }
-    if (element.getNode().getFlowScope() instanceof MultiInstanceBody) {
+    if (element.getNode().getFlowScope() instanceof MultiInstanceBody
+        && !skips.isCompletedItem(element)) {
       LoopRecord.Builder loop = element.getParent().editDetails().getLoopBuilder();
       loop.setTerminatedCount(loop.getTerminatedCount() + 1);
     }

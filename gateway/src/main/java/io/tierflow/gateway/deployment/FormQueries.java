@@ -85,7 +85,7 @@ public final class FormQueries {
                   .get(task.getElementId());
           long sequence =
               task.getDeploymentSequence() == 0 ? read.sequence : task.getDeploymentSequence();
-          sendForm(read, definition, link, sequence, callback);
+          sendForm(read, definition, task.getIgnoresFormLink() ? null : link, sequence, callback);
         });
   }
 

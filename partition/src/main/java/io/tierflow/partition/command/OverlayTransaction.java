@@ -3,6 +3,7 @@ package io.tierflow.partition.command;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.StateMiss;
 import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.api.TransactionLimitException;
 import io.tierflow.engine.api.WorkMeter;
 import io.tierflow.partition.commit.PartitionCounters;
 import io.tierflow.partition.commit.PendingEntry;
@@ -276,7 +277,7 @@ final class OverlayTransaction implements Transaction {
     workMeter.addRead(value == null ? 0 : value.size());
     if (workMeter.getReadBytes() > Limits.MAX_TRANSACTION_READ_BYTES
         && slot != StorageKeys.DEFINITION_NAMESPACE) {
-      throw new IllegalStateException(
+      throw new TransactionLimitException(
           "The step reads more than " + Limits.MAX_TRANSACTION_READ_BYTES + " bytes");
     }
     return value;
@@ -306,7 +307,7 @@ final class OverlayTransaction implements Transaction {
     writtenBytes +=
         mutation.getSerializedSize() - (replaced == null ? 0 : replaced.getSerializedSize());
     if (writtenBytes > Limits.MAX_TRANSACTION_BYTES) {
-      throw new IllegalStateException(
+      throw new TransactionLimitException(
           "The step writes more than " + Limits.MAX_TRANSACTION_BYTES + " bytes");
     }
     workMeter.addMutation(mutation.getSerializedSize());

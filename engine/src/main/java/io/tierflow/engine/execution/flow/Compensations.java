@@ -1,8 +1,14 @@
 package io.tierflow.engine.execution.flow;
 
 import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.BpmnElement;
+import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.EventSubProcess;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.instance.Element;
@@ -13,21 +19,50 @@ import org.jspecify.annotations.Nullable;
 public final class Compensations {
   private Compensations() {}
 
+  /** Returns whether {@code container} is a process with a compensation throw event. */
+  public static boolean hasThrowEvent(FlowContainer container) {
+    return container instanceof ExecutableProcess process
+        && process.getElements().stream().anyMatch(Compensations::isThrowEvent);
+  }
+
+  public static boolean isThrowEvent(BpmnElement node) {
+    return node instanceof ThrowEvent event
+        && event.getDefinition() instanceof EventDefinition.Compensation;
+  }
+
   /**
    * Records {@code completed} and the activities within it in its parent, unless it is a handler.
    */
-  static void recordCompletion(Element completed) {
-    if (completed.isProcess()
-        || !(completed.getNode() instanceof Activity activity)
-        || activity.isForCompensation()) {
-      return;
-    }
-    for (IndexCount nested : completed.getDetails().getCompensationsList()) {
-      addCount(completed.getParent(), nested.getIndex(), nested.getCount());
-    }
-    if (activity.getCompensationHandler() != null) {
+  public static void recordCompletion(Element completed) {
+    if (completed.getNode() instanceof Activity activity
+        && tryRecordNestedCompletions(completed)
+        && (activity.getCompensationHandler() != null || recordsAllCompletions(completed))
+        && !(activity.getFlowScope() instanceof MultiInstanceBody)) {
       addCount(completed.getParent(), activity.getIndex(), 1);
     }
+  }
+
+  /**
+   * Returns false, and records nothing, if {@code scope} is a process, a handler or no activity.
+   */
+  public static boolean tryRecordNestedCompletions(Element scope) {
+    if (scope.isProcess()
+        || !(scope.getNode() instanceof Activity activity)
+        || activity.isForCompensation()) {
+      return false;
+    }
+    for (IndexCount nested : scope.getDetails().getCompensationsList()) {
+      addCount(scope.getParent(), nested.getIndex(), nested.getCount());
+    }
+    return true;
+  }
+
+  /** Returns whether the process of {@code element} also records activities without a handler. */
+  public static boolean recordsAllCompletions(Element element) {
+    return element
+        .getProcess()
+        .getDetails(ElementDetails.RECORDS_ALL_COMPLETIONS_FIELD_NUMBER)
+        .getRecordsAllCompletions();
   }
 
   /**
@@ -46,12 +81,16 @@ public final class Compensations {
 
   /** Removes the latest record that {@code thrower} claimed and returns its handler, or null. */
   public static @Nullable Activity takeNextHandler(Element thrower) {
-    if (thrower.getDetails().getCompensationsCount() == 0) {
-      return null;
+    while (thrower.getDetails().getCompensationsCount() > 0) {
+      IndexCount last = thrower.getDetails().getCompensationsList().getLast();
+      Activity handler =
+          ((Activity) thrower.getDefinition().getNode(last.getIndex())).getCompensationHandler();
+      addCount(thrower, last.getIndex(), handler == null ? -last.getCount() : -1);
+      if (handler != null) {
+        return handler;
+      }
     }
-    int index = thrower.getDetails().getCompensationsList().getLast().getIndex();
-    addCount(thrower, index, -1);
-    return ((Activity) thrower.getDefinition().getNode(index)).getCompensationHandler();
+    return null;
   }
 
   private static void moveRecords(Element scope, Element thrower, @Nullable Activity target) {

@@ -15,6 +15,7 @@ import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.timer.TimerEntries;
+import io.tierflow.engine.schema.ResultNames;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
@@ -117,12 +118,21 @@ public final class Interpreter {
     }
   }
 
-  private static void setResultVariables(Element element, List<JsonVariable> variables) {
+  private void setResultVariables(Element element, List<JsonVariable> variables) {
     if (element.getNode().getOutputMappings().isEmpty()) {
       element.getVariables().mergeVariables(variables);
       keepLoopResult(element, variables);
     } else {
+      ResultNames.Builder created = element.getDetails().getResultNames().toBuilder();
+      for (JsonVariable variable : variables) {
+        if (!element.getVariables().definesVariable(variable.name())) {
+          created.addNames(variable.name());
+        }
+      }
       element.getVariables().setLocal(variables);
+      if (execution.getTransaction().getFeatureLevel() >= 5) {
+        element.editDetails().setResultNames(created);
+      }
     }
   }
 
@@ -142,7 +152,7 @@ public final class Interpreter {
     }
   }
 
-  private static boolean isInParallelLoop(Element element) {
+  public static boolean isInParallelLoop(Element element) {
     for (Element scope = element; !scope.isRoot(); scope = scope.getParent()) {
       if (scope.getNode() instanceof MultiInstanceBody body && !body.getLoop().sequential()) {
         return true;

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each incident belongs to an element of its gateway that stays {@link ElementState#ACTIVE},
  * which a gateway that has fired never is. That element is no token: those stay with the scope.
  */
-final class JoinIncidents {
+public final class JoinIncidents {
   private JoinIncidents() {}
 
-  static boolean isIncidentOwner(Element element) {
+  public static boolean isIncidentOwner(Element element) {
     return element.getNode() instanceof InclusiveGateway
         && element.getState() == ElementState.ACTIVE;
   }

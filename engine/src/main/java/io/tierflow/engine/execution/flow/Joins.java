@@ -141,7 +141,8 @@ public final class Joins {
         .chargeCost(WorkBudget.UNITS_PER_STEP + comparisonCount / COMPARISONS_PER_UNIT);
   }
 
-  private static void consumeTokens(FlowContext execution, Element scope, FlowNode gateway) {
+  /** Removes the tokens that one firing of {@code gateway} takes, and its incident. */
+  public static void consumeTokens(FlowContext execution, Element scope, FlowNode gateway) {
     JoinIncidents.removeIncident(execution, scope, gateway.getIndex());
     gateway.getIncoming().forEach(incoming -> addTokens(scope, incoming, -1));
   }

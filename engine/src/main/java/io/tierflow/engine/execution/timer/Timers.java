@@ -118,7 +118,8 @@ public final class Timers {
       throws EvaluationException {
     TimerRecord.Builder next = timer.toBuilder().setFiredCount(timer.getFiredCount() + 1);
     TimerSchedule cycle = parseCycle(timer);
-    if (cycle == null) {
+    // Release 0.4.0 kept the cycle of a timer that it migrated to another kind.
+    if (cycle == null || getDefinition(event).kind() != TimerDefinition.Kind.CYCLE) {
       return next.setDueMillis(TimerSchedule.NEVER).build();
     }
     // A cycle without dates is a series of durations, so it continues in slot time.
@@ -179,7 +180,7 @@ public final class Timers {
         : cycle.hasDates();
   }
 
-  private static TimerDefinition getDefinition(FlowNode event) {
+  public static TimerDefinition getDefinition(FlowNode event) {
     return ((EventDefinition.Timer) ((CatchEvent) event).getDefinition()).timer();
   }
 

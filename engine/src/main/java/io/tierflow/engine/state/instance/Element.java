@@ -6,6 +6,7 @@ import io.tierflow.bpmn.model.JobTask;
 import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.ThrowEvent;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
@@ -333,6 +334,27 @@ public final class Element {
   public void prefetchFollowingElements() {
     if (stored.nextKey != 0) {
       instance.prefetchElements(stored.nextKey, stored.subscriptionKeys.length > 0);
+    }
+  }
+
+  /** Prepares a traversal that descends into many scopes. */
+  public void prefetchFirstChild() {
+    prefetchRecord(RecordKind.ELEMENT, stored.firstChildKey);
+  }
+
+  /** Prepares a change of many elements, which reads these records of each. */
+  public void prefetchOwnRecords() {
+    for (long key : stored.subscriptionKeys) {
+      prefetchRecord(RecordKind.SUBSCRIPTION, key);
+    }
+    prefetchRecord(RecordKind.INCIDENT, getDetails().getIncidentKey());
+    prefetchRecord(RecordKind.USER_TASK, getDetails().getUserTask() ? getKey() : 0);
+    prefetchRecord(RecordKind.COLD_VARIABLES, stored.hasColdVariables ? getKey() : 0);
+  }
+
+  private void prefetchRecord(RecordKind kind, long key) {
+    if (key != 0) {
+      instance.getState().getTransaction().prefetchKey(kind.createKey(key));
     }
   }
 

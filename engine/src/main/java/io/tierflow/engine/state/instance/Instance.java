@@ -352,7 +352,7 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     return variableListener;
   }
 
-  SlotRecords getState() {
+  public SlotRecords getState() {
     return state;
   }
 

@@ -476,7 +476,7 @@ public final class VariableScope implements VariableLookup {
     return element.isProcess() ? null : element.getParent().getVisibleVariables();
   }
 
-  private boolean definesVariable(String name) {
+  public boolean definesVariable(String name) {
     return values.findValue(name) != null || definesSeparately(name);
   }
 

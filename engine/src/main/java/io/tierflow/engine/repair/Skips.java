@@ -1,0 +1,115 @@
+package io.tierflow.engine.repair;
+
+import static io.tierflow.engine.repair.AtomicChange.createInvalidArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.CatchEvent;
+import io.tierflow.bpmn.model.ConditionalGateway;
+import io.tierflow.bpmn.model.EventBasedGateway;
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.Listener;
+import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.ParallelGateway;
+import io.tierflow.bpmn.model.ThrowEvent;
+import io.tierflow.engine.execution.FlowContext;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.flow.Compensations;
+import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.ElementState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Passes on the tokens of skipped elements as their completion would. The caller ends them. */
+final class Skips {
+  private final FlowContext execution;
+  private final RepairBudget budget;
+  private final Set<Element> scopes = new HashSet<>();
+  private final Set<Element> completedItems = new HashSet<>();
+
+  Skips(FlowContext execution, RepairBudget budget) {
+    this.execution = execution;
+    this.budget = budget;
+  }
+
+  /** Such a scope continues when it is empty. Any other that loses its last token is terminated. */
+  boolean hasSkippedChild(Element scope) {
+    return scopes.contains(scope);
+  }
+
+  /** Returns whether {@code element} is an instance of a loop that counts it as completed. */
+  boolean isCompletedItem(Element element) {
+    return completedItems.contains(element);
+  }
+
+  void skipElement(Element element) throws Rejection {
+    FlowNode node = element.getNode();
+    if (!hasCertainSuccessor(node)) {
+      throw createInvalidArgument(
+          node + " has no certain successor, so it cannot be skipped. Move its token instead");
+    }
+    scopes.add(element.getParent());
+    budget.chargeEntries(Math.max(1, node.getOutgoing().size()));
+    if (node instanceof MultiInstanceBody body && element.getState() == ElementState.ACTIVE) {
+      mergeOutputCollection(element, body);
+    }
+    // Work that was skipped needs no compensation.
+    if (hasResult(element)) {
+      Compensations.recordCompletion(element);
+    } else {
+      Compensations.tryRecordNestedCompletions(element);
+    }
+    if (node.getFlowScope() instanceof MultiInstanceBody) {
+      completeItem(element);
+    } else if (node instanceof ThrowEvent event && event.getLinkTarget() != null) {
+      execution.getInterpreter().activateElement(element.getParent(), event.getLinkTarget());
+    } else {
+      execution.getInterpreter().takeFlows(element, node.getOutgoing());
+    }
+  }
+
+  static boolean hasResult(Element element) {
+    return element.getState() == ElementState.COMPLETING
+        || element.getState() == ElementState.LEAVING;
+  }
+
+  private static boolean hasCertainSuccessor(FlowNode node) {
+    return switch (node) {
+      case ExecutableProcess _, Listener _, EventBasedGateway _ -> false;
+      case ConditionalGateway _ -> node.getOutgoing().size() <= 1;
+      // Without its effect, the scope would continue in a way that the model does not have.
+      case ThrowEvent event ->
+          !(event.getDefinition() instanceof EventDefinition.Terminate
+              || event.getDefinition() instanceof EventDefinition.ErrorThrow);
+      case Activity _, CatchEvent _, ParallelGateway _ -> true;
+    };
+  }
+
+  private void mergeOutputCollection(Element element, MultiInstanceBody body) throws Rejection {
+    String name = body.getLoop().outputCollection();
+    if (name != null) {
+      List<JsonVariable> outputs =
+          List.of(new JsonVariable(name, requireNonNull(element.getVariables().findLocal(name))));
+      budget.chargeVariables(outputs);
+      element.getParent().getVariables().mergeVariables(outputs);
+    }
+  }
+
+  private void completeItem(Element item) {
+    Element body = item.getParent();
+    try {
+      // An earlier item may have met the completion condition.
+      if (item.isLive()) {
+        execution.getBehavior(body.getNode()).onChildCompleted(execution, body, item);
+        completedItems.add(item);
+      }
+    } catch (StepFailure missingResult) {
+      // The loop's expressions need the skipped work, so the item counts as terminated.
+    }
+  }
+}
