@@ -179,7 +179,10 @@ class ModificationEquivalenceTest {
             wait ->
                 connectItems(
                         START,
-                        createX("eventBasedGateway", wait, "<outgoing>x-scanned</outgoing><outgoing>x-stopped</outgoing>"),
+                        createX(
+                            "eventBasedGateway",
+                            wait,
+                            "<outgoing>x-scanned</outgoing><outgoing>x-stopped</outgoing>"),
                         createCatch("scanned", createMessage("scan")),
                         AFTER)
                     + connectItems("x", createCatch("stopped", createMessage("stop")))));
@@ -230,7 +233,9 @@ class ModificationEquivalenceTest {
                   .getFirst()
                   .findElement("x");
     } catch (IllegalArgumentException unsupportedExtension) {
-      assertThat(model).as(unsupportedExtension.getMessage()).isNotEqualTo(testCase.model().apply(""));
+      assertThat(model)
+          .as(unsupportedExtension.getMessage())
+          .isNotEqualTo(testCase.model().apply(""));
       return 0;
     }
     TestClient client = deployModel(model);
