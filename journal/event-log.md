@@ -51,7 +51,7 @@ A slot is scanned once, and is then live until the term ends, the buffer overflo
 The contract had asked for a cursor every second. That would have cost a quorum round per partition and second. A leader now holds a query until it has pages or a new checkpoint,
 for which it commits an entry anyway: two messages per partition in 5 s, on an idle cluster.
 
-A long backlog is read slot by slot, so the cursor advances only at its end, and a consumer that dies before then reads all of it again. Windows of checkpoints would fix that, for a pass of seeks each.
+A long backlog is read slot by slot, so the cursor advances only at its end, and a consumer that dies before then reads all of it again. [Windows of checkpoints](event-gaps.md#windows) have since fixed that.
 
 ## No record per slot
 
@@ -65,7 +65,7 @@ one write buffer slow its reads. Sizes come from the leaders' reports, and lack 
 
 - A new consumer starts at the oldest retained event, so that a new index gets the instances that ended in the last hour.
 - I had planned the same after an expiry. But some slots may have been read further, through an older snapshot that the index had ignored, and the repair would then delete their running instances.
-  That gap ends at the newest checkpoint.
+  That gap ended at the newest checkpoint, [until the index learned to apply events again](event-gaps.md).
 - Snapshots at first ran at their own pace, up to 6,400 instances a second per partition, while an index loads 5,000. On reading the numbers again, I saw that 30 million of them exceed the size limit:
   the consumer would expire, ask for new snapshots, and keep the engines busy for ever. They now pause while the consumer of the last gap has half of the limit unread. If that one dies on an idle cluster, others wait until it is deleted.
   On 48 nodes the pause ended with the expiry of an index that could not keep up, and 200 million snapshots were written for nobody. They now stay paused until some consumer keeps up.

@@ -9,6 +9,7 @@ import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlStatus;
 import io.tierflow.protocol.schema.Group;
@@ -150,7 +151,7 @@ final class StatusReporter {
                         removing ? "remove" : "drain",
                         nodeId,
                         replicaCount,
-                        describeDrainWait(nodeId)));
+                        describeDrainWait(member)));
       }
     } else if (member.getDiskId() == 0) {
       status
@@ -163,15 +164,17 @@ final class StatusReporter {
     }
   }
 
-  private String describeDrainWait(int nodeId) {
-    List<Integer> groupIds = Membership.findUnmovableGroupIds(state, statistics, nodeId);
+  private String describeDrainWait(Member member) {
+    List<Integer> groupIds =
+        Membership.findUnmovableGroupIds(state, statistics, member.getNodeId());
     if (groupIds.isEmpty()) {
-      return "";
+      return Histories.holdsIndex(state.getHeader(), member)
+          ? ", waiting until another node has copied the index of the searches"
+          : "";
     }
-    Member member = state.findMember(nodeId);
     return ", waiting for a node that is up, has disk space and has no replica of groups "
         + groupIds
-        + (member != null && member.getKeepsZoneSpread() && !member.getZone().isEmpty()
+        + (member.getKeepsZoneSpread() && !member.getZone().isEmpty()
             ? ", in a zone that keeps them spread. Repeat the command with --allow-zone-majority to accept any zone"
             : "");
   }

@@ -8,6 +8,8 @@ import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.Timelines;
+import io.tierflow.protocol.Histories;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.AcknowledgeRequest;
 import io.tierflow.protocol.event.Cursor;
@@ -22,6 +24,7 @@ import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.Restore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,7 +108,7 @@ class HistoryRulesTest {
   @Test
   void cursorOfTheSourceOfABackupGetsAGapAndThatOfAnotherClusterIsRefused()
       throws RefusalException {
-    EventRetention.recordRestore(state, 8, 40, 100_000);
+    finishRestore(8, 40);
     Cursor.Builder cursor = Cursor.newBuilder().setClusterId(8).setTimelineId(1).setCheckpoint(45);
 
     Gap gap = openGapAfter(cursor.build()).getGap();
@@ -122,7 +125,7 @@ class HistoryRulesTest {
   void streamThatBeganBeforeARestoreMissesNoEventAfterIt() throws RefusalException {
     runCheckpoints(3, 0);
     Cursor cursor = Lineage.createCursor(state.getHeader(), 2);
-    EventRetention.recordRestore(state, 8, 40, 100_000);
+    finishRestore(8, 40);
     runCheckpoints(2, 0);
 
     Gap gap =
@@ -288,6 +291,91 @@ class HistoryRulesTest {
     assertThat(getHistory().getSettings().getIndexNodeId()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, true"})
+  void expiredCursorContinuesAtTheOldestRetainedEvent(int featureLevel, boolean isRetaining)
+      throws RefusalException {
+    state.editHeader().setFeatureLevel(featureLevel);
+    runCheckpoints(2 * CHECKPOINTS_PER_HOUR, 100);
+    long newest = state.getHeader().getCheckpoint();
+    HistoryOperation.Builder operation = HistoryOperation.newBuilder();
+    operation
+        .getOpenGapBuilder()
+        .setConsumer("sink")
+        .setCause(Gap.Cause.EXPIRED)
+        .setCursor(Lineage.createCursor(state.getHeader(), 1));
+
+    Gap gap = execute(operation).getGap();
+
+    assertThat(gap.getCursor().getCheckpoint())
+        .isEqualTo(isRetaining ? getHistory().getDeletedCheckpoint() : newest);
+    assertThat(getHistory().getSnapshotCheckpoint()).isEqualTo(newest);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 5", "5, 0"})
+  void turningTheHistoryOnKeepsTheEvents(int featureLevel, long expectedDeletedCheckpoint)
+      throws RefusalException {
+    state.editHeader().setFeatureLevel(featureLevel).setDeploymentCount(1);
+    runCheckpoints(4, 100);
+    configure(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED));
+
+    configure(HistorySettings.newBuilder().setLevel(Level.ELEMENTS));
+
+    assertThat(getHistory().getDeletedCheckpoint()).isEqualTo(expectedDeletedCheckpoint);
+  }
+
+  /** This cluster descends from 6, which it left at 20, and from 8, which it left at 40. */
+  @ParameterizedTest
+  @CsvSource({"6, 0, 0, 20", "9, 8, 35, 35", "9, 8, 45, 40", "9, 6, 30, 20", "9, 7, 2001, 2001"})
+  void cursorOfARelativeGetsAGapAtTheFork(
+      long clusterId, long ancestorId, long ancestorCut, long expectedCheckpoint)
+      throws RefusalException {
+    state
+        .editHeader()
+        .getRestoreBuilder()
+        .addSourceAncestorsBuilder()
+        .setClusterId(6)
+        .setCheckpoint(20);
+    finishRestore(8, 40);
+    runCheckpoints(5, 0);
+    Cursor.Builder cursor = Cursor.newBuilder().setClusterId(clusterId).setCheckpoint(3_000);
+    cursor.addAncestorsBuilder().setClusterId(ancestorId).setCheckpoint(ancestorCut);
+
+    assertThat(openGapAfter(cursor.build()).getGap())
+        .returns(Gap.Cause.RESTORED, Gap::getCause)
+        .returns(expectedCheckpoint, Gap::getRestoredCheckpoint);
+  }
+
+  @Test
+  void formerNodeHoldsTheIndexUntilItIsCopied() throws RefusalException {
+    acknowledgeCheckpoint(Limits.INDEX_CONSUMER_NAME, 0);
+    state.editHeader().setFeatureLevel(4);
+    configure(HistorySettings.newBuilder().setIndexNodeId(1));
+    assertThat(getHistory().getFormerIndexNodeIdsList()).isEmpty();
+    state.editHeader().setFeatureLevel(5);
+    configure(HistorySettings.newBuilder().setIndexNodeId(2));
+    configure(HistorySettings.newBuilder().setIndexNodeId(0));
+    configure(HistorySettings.newBuilder().setIndexNodeId(2));
+    assertThat(getHistory().getFormerIndexNodeIdsList()).containsExactly(1, 0);
+    assertThat(Histories.holdsIndex(state.getHeader(), state.findMember(1))).isTrue();
+
+    assertThatThrownBy(() -> finishIndexCopy(1, 0)).hasMessageContaining("has left node 0");
+    finishIndexCopy(1, 2);
+
+    assertThat(getHistory().getFormerIndexNodeIdsList()).containsExactly(0);
+    assertThat(Histories.holdsIndex(state.getHeader(), state.findMember(1))).isFalse();
+  }
+
+  private void finishIndexCopy(int sourceNodeId, int targetNodeId) throws RefusalException {
+    HistoryOperation.Builder operation = HistoryOperation.newBuilder();
+    operation
+        .getFinishIndexCopyBuilder()
+        .setSourceNodeId(sourceNodeId)
+        .setTargetNodeId(targetNodeId);
+    execute(operation);
+  }
+
   @Test
   void refusalChangesNothing() throws RefusalException {
     for (int index = 0; index < 16; index++) {
@@ -318,6 +406,15 @@ class HistoryRulesTest {
 
   private void acknowledgeCheckpoint(String consumer, long checkpoint) throws RefusalException {
     acknowledgeCursor(consumer, Lineage.createCursor(state.getHeader(), checkpoint));
+  }
+
+  private void finishRestore(long sourceClusterId, long cutCheckpoint) {
+    state
+        .editHeader()
+        .getRestoreBuilder()
+        .setPhase(Restore.Phase.FINISHED)
+        .setCheckpoint(cutCheckpoint);
+    EventRetention.recordRestore(state, sourceClusterId, cutCheckpoint, 100_000);
   }
 
   private void beginTimeline(long id, long firstCheckpoint) {

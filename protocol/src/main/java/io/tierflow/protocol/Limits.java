@@ -49,5 +49,8 @@ public final class Limits {
   /** The embedded index. No client's consumer can have this name. */
   public static final String INDEX_CONSUMER_NAME = "(index)";
 
+  /** Of events. Every version of the metadata carries their records to every node. */
+  public static final int MAX_CONSUMER_COUNT = 16;
+
   private Limits() {}
 }

@@ -2,7 +2,9 @@ package io.tierflow.protocol;
 
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.MetadataOrBuilder;
+import io.tierflow.protocol.schema.Restore;
 import io.tierflow.protocol.schema.Timeline;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -12,6 +14,10 @@ import java.util.OptionalLong;
  * from a history that a restore has abandoned. See journal/event-lineage.md.
  */
 public final class Lineage {
+  /** For a cursor that is not related, while {@link #canGainAncestors}. */
+  public static final String AWAITED_RESTORE_REASON =
+      "The consumer has read another cluster, which this one may be restored from. Its events start after the restore, or after the first deployment";
+
   /** A cluster raises its checkpoint less often than this. */
   private static final long MILLIS_PER_CHECKPOINT = 100;
 
@@ -38,14 +44,48 @@ public final class Lineage {
         .setClusterId(metadata.getClusterId())
         .setTimelineId(metadata.getTimelinesList().getLast().getId())
         .setCheckpoint(checkpoint)
+        .addAllAncestors(Histories.hasRetainingLevel(metadata) ? listCuts(metadata) : List.of())
         .build();
   }
 
-  /** Returns whether {@code cursor} is from this cluster, or from the source of its restore. */
+  /** Returns whether the cluster of {@code cursor} is this one, or shares a part of its history. */
   public static boolean isRelatedCursor(MetadataOrBuilder metadata, Cursor cursor) {
     return cursor.getClusterId() != 0
         && (cursor.getClusterId() == metadata.getClusterId()
-            || cursor.getClusterId() == metadata.getHistory().getRestoredCut().getClusterId());
+            || findForkCheckpoint(metadata, cursor).isPresent());
+  }
+
+  /** Returns whether a restore can still make any other cluster an ancestor of this one. */
+  public static boolean canGainAncestors(MetadataOrBuilder metadata) {
+    return Restores.isInProgress(metadata.getRestore())
+        || (metadata.getDeploymentCount() == 0
+            && metadata.getRestore().getPhase() != Restore.Phase.FINISHED);
+  }
+
+  private static List<Cursor> listCuts(MetadataOrBuilder metadata) {
+    return Restores.listAncestors(metadata).stream()
+        .map(ancestor -> createCut(ancestor.getClusterId(), ancestor.getCheckpoint()))
+        .toList();
+  }
+
+  private static Cursor createCut(long clusterId, long checkpoint) {
+    return Cursor.newBuilder().setClusterId(clusterId).setCheckpoint(checkpoint).build();
+  }
+
+  /** Returns where the first of two histories left the last cluster that both have passed. */
+  private static OptionalLong findForkCheckpoint(MetadataOrBuilder metadata, Cursor cursor) {
+    List<Cursor> ownCuts = new ArrayList<>(listCuts(metadata));
+    ownCuts.add(createCut(metadata.getClusterId(), getClosedCheckpoint(metadata)));
+    List<Cursor> otherCuts = new ArrayList<>(cursor.getAncestorsList());
+    otherCuts.add(createCut(cursor.getClusterId(), Long.MAX_VALUE));
+    for (Cursor own : ownCuts.reversed()) {
+      for (Cursor other : otherCuts) {
+        if (own.getClusterId() == other.getClusterId()) {
+          return OptionalLong.of(Math.min(own.getCheckpoint(), other.getCheckpoint()));
+        }
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** An outdated copy of the metadata can deny a valid cursor, but accepts no invalid one. */
@@ -62,8 +102,10 @@ public final class Lineage {
    * {@code metadata} no longer lists it. Requires {@link #isRelatedCursor}.
    */
   public static OptionalLong findSharedCheckpoint(MetadataOrBuilder metadata, Cursor cursor) {
-    if (cursor.getClusterId() != metadata.getClusterId()
-        || cursor.getCheckpoint() < metadata.getHistory().getRestoreCheckpoint()) {
+    if (cursor.getClusterId() != metadata.getClusterId()) {
+      return findForkCheckpoint(metadata, cursor);
+    }
+    if (cursor.getCheckpoint() < metadata.getHistory().getRestoreCheckpoint()) {
       return OptionalLong.of(metadata.getHistory().getRestoredCut().getCheckpoint());
     }
     int index = findTimelineIndex(metadata, cursor);

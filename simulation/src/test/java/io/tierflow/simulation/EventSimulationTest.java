@@ -203,6 +203,72 @@ class EventSimulationTest {
   }
 
   @Test
+  void stoppedConsumerGetsEveryEventAroundAPauseOfTheHistory() {
+    Scenario scenario = new Scenario(11, 3, 2);
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    consumer.finishAndVerify(committed);
+    consumer.setPaused(true);
+    createRegistersForSeconds(scenario, 15);
+    for (Level level : List.of(Level.LEVEL_UNSPECIFIED, Level.ELEMENTS)) {
+      scenario.submitOperation(createChange(HistorySettings.newBuilder().setLevel(level)));
+      createRegistersForSeconds(scenario, 15);
+    }
+
+    consumer.setPaused(false);
+    consumer.finishAndVerify(committed);
+
+    assertThat(consumer.getGaps())
+        .map(Gap::getCause)
+        .containsExactly(Gap.Cause.NEW_CONSUMER, Gap.Cause.EXPIRED);
+    assertThat(consumer.getPageCount()).isEqualTo(committed.getPages().size());
+  }
+
+  /** The reader stalls when its first answer has a page of the backlog's second half. */
+  @Test
+  void cursorAdvancesDuringABacklog() {
+    Scenario scenario = new Scenario(12, 3, 1);
+    CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    consumer.finishAndVerify(committed);
+    consumer.setPaused(true);
+    createRegistersForSeconds(scenario, 40);
+    long middle = scenario.cluster.getNewestMetadata().getCheckpoint();
+    createRegistersForSeconds(scenario, 40);
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope ->
+            envelope.getEventAnswer().getScannedPagesList().stream()
+                .anyMatch(page -> page.getPosition().getCheckpoint() > middle));
+
+    consumer.setPaused(false);
+    scenario.runForMillis(5_000);
+
+    assertThat(consumer.getCursor().getCheckpoint()).isGreaterThanOrEqualTo(middle - 2);
+    scenario.network.removeFilter(filter);
+    consumer.finishAndVerify(committed);
+    assertThat(consumer.getPageCount()).isEqualTo(committed.getPages().size());
+  }
+
+  @Test
+  void timeOfAStreamFollowsACorrectionOfTheClocks() {
+    Scenario scenario = new Scenario(13, 3, 1);
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    consumer.disableRestarts();
+    scenario.runForMillis(20_000);
+    long startMillis = consumer.getResolvedTimeMillis();
+    long stepMillis = Duration.ofDays(8).toMillis();
+    List<Machine> machines = scenario.cluster.getMachines();
+    machines.forEach(machine -> machine.getClock().stepSystemClock(stepMillis));
+    scenario.runForMillis(Duration.ofMinutes(21).toMillis());
+    assertThat(consumer.getResolvedTimeMillis()).isGreaterThan(startMillis + stepMillis);
+
+    machines.forEach(machine -> machine.getClock().stepSystemClock(0));
+    scenario.runForMillis(60_000);
+
+    assertThat(consumer.getResolvedTimeMillis()).isBetween(startMillis, startMillis + 3_600_000);
+  }
+
+  @Test
   void deletionOfALaggingConsumerFreesItsEventsAcrossLeaderChanges() {
     Scenario scenario = new Scenario(9, 3, 2);
     observeEvents(scenario, HistorySettings.newBuilder().setEventRetentionMillis(1));

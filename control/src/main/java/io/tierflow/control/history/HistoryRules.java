@@ -2,6 +2,7 @@ package io.tierflow.control.history;
 
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.AcknowledgeRequest;
@@ -16,14 +17,13 @@ import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.MetadataOrBuilder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Changes the settings of the history, the node of its index and the consumers of events. */
 public final class HistoryRules {
-  /** Every version of the metadata carries both lists to every node. */
-  private static final int MAX_CONSUMER_COUNT = 16;
-
+  /** Every version of the metadata carries them to every node. */
   private static final int MAX_PROCESS_LEVEL_COUNT = 64;
 
   private static final long MIN_MAX_BYTES = 64 << 10;
@@ -49,10 +49,11 @@ public final class HistoryRules {
   }
 
   /**
-   * Keeps the index on its node unless that leaves or is dead, because another node has to load it
-   * and lacks the instances that have ended. The highest ids are least likely to have other duties.
+   * Keeps the index on its node unless that leaves or is dead, because another node has to copy or
+   * load it. The highest ids are least likely to have other duties.
    */
   public static void planIndexNode(ClusterState state, IntPredicate isNodeDead) {
+    removeFormerIndexNodes(state, nodeId -> state.findMember(nodeId) == null);
     HistorySettings settings = state.getHeader().getHistory().getSettings();
     Member current = state.findMember(settings.getIndexNodeId());
     if (settings.hasIndexNodeId()
@@ -82,6 +83,7 @@ public final class HistoryRules {
         requireCondition(index >= 0, "no consumer has the name " + operation.getDeleteConsumer());
         state.editHeader().getHistoryBuilder().removeConsumers(index);
       }
+      case FINISH_INDEX_COPY -> finishIndexCopy(state, operation.getFinishIndexCopy());
       case OPERATION_NOT_SET -> throw new RefusalException("the request names no known operation");
     }
   }
@@ -129,9 +131,37 @@ public final class HistoryRules {
     if (history.getSettings().getLevel() == Level.LEVEL_UNSPECIFIED
         && settings.getLevel() != Level.LEVEL_UNSPECIFIED
         && state.getHeader().getDeploymentCount() > 0) {
-      EventRetention.restartEvents(state, history);
+      if (Histories.hasRetainingLevel(state.getHeader())) {
+        history.setRestartCheckpoint(state.getHeader().getCheckpoint());
+      } else {
+        EventRetention.restartEvents(state, history);
+      }
+    }
+    if (Histories.hasRetainingLevel(state.getHeader()) && history.getSettings().hasIndexNodeId()) {
+      history.addFormerIndexNodeIds(history.getSettings().getIndexNodeId());
     }
     state.editHeader().setHistory(history.setSettings(settings));
+    removeFormerIndexNodes(state, nodeId -> nodeId == settings.getIndexNodeId());
+  }
+
+  private static void finishIndexCopy(ClusterState state, HistoryOperation.FinishIndexCopy copy)
+      throws RefusalException {
+    requireCondition(
+        copy.getTargetNodeId() == state.getHeader().getHistory().getSettings().getIndexNodeId(),
+        "the index has left node " + copy.getTargetNodeId());
+    removeFormerIndexNodes(state, nodeId -> nodeId == copy.getSourceNodeId());
+  }
+
+  private static void removeFormerIndexNodes(ClusterState state, IntPredicate isRemoved) {
+    List<Integer> nodeIds =
+        new ArrayList<>(state.getHeader().getHistory().getFormerIndexNodeIdsList());
+    if (nodeIds.removeIf(isRemoved::test)) {
+      state
+          .editHeader()
+          .getHistoryBuilder()
+          .clearFormerIndexNodeIds()
+          .addAllFormerIndexNodeIds(nodeIds);
+    }
   }
 
   /** The acknowledged cursor stays, because the consumer has not learned of the gap yet. */
@@ -144,7 +174,7 @@ public final class HistoryRules {
     if (request.hasCursor() && !Lineage.containsCursor(metadata, cursor)) {
       requireCondition(
           Lineage.isRelatedCursor(metadata, cursor),
-          "the cursor is from a cluster that this one was not restored from");
+          "the cursor is from a cluster that this one was not restored from, and that has no common ancestor with it");
       Lineage.findSharedCheckpoint(metadata, cursor)
           .ifPresentOrElse(
               shared -> gap.setCause(Gap.Cause.RESTORED).setRestoredCheckpoint(shared),
@@ -154,19 +184,28 @@ public final class HistoryRules {
     } else if (request.getCause() == Gap.Cause.RESTORED) {
       return;
     }
-    // After an expiry, some slots may have been read beyond the oldest retained event. The
-    // snapshots must follow all that the consumer has, so that gap ends at the newest checkpoint.
-    long checkpoint =
-        gap.getCause() == Gap.Cause.EXPIRED
-            ? metadata.getCheckpoint()
-            : Math.max(metadata.getHistory().getDeletedCheckpoint(), gap.getRestoredCheckpoint());
+    long deletedCheckpoint = metadata.getHistory().getDeletedCheckpoint();
+    long checkpoint = Math.max(deletedCheckpoint, gap.getRestoredCheckpoint());
+    long snapshotCheckpoint = metadata.getHistory().getRestartCheckpoint();
+    if (gap.getCause() == Gap.Cause.EXPIRED) {
+      checkpoint =
+          Histories.hasRetainingLevel(metadata)
+              ? Math.max(checkpoint, Math.min(cursor.getCheckpoint(), metadata.getCheckpoint()))
+              : metadata.getCheckpoint();
+      // Some slots may have been read beyond the gap, through the snapshots that would repair it.
+      // A consumer that drops repeated ids needs new ones.
+      if (cursor.getCheckpoint() <= deletedCheckpoint) {
+        snapshotCheckpoint = metadata.getCheckpoint();
+      }
+    }
+    snapshotCheckpoint = Math.max(snapshotCheckpoint, checkpoint);
     editConsumer(state, request.getConsumer())
         .setRetainedCheckpoint(checkpoint)
         .setGapCheckpoint(
-            metadata.getFeatureLevel() >= GAP_CHECKPOINT_FEATURE_LEVEL ? checkpoint : 0);
+            metadata.getFeatureLevel() >= GAP_CHECKPOINT_FEATURE_LEVEL ? snapshotCheckpoint : 0);
     History.Builder history = state.editHeader().getHistoryBuilder();
     history
-        .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), checkpoint))
+        .setSnapshotCheckpoint(Math.max(history.getSnapshotCheckpoint(), snapshotCheckpoint))
         .setSnapshotConsumer(request.getConsumer());
     EventRetention.paceSnapshots(history);
     response.setGap(gap.setCursor(Cursor.newBuilder().setCheckpoint(checkpoint)));
@@ -196,9 +235,9 @@ public final class HistoryRules {
     requireCondition(
         name.equals(Limits.INDEX_CONSUMER_NAME)
             || (Limits.CONSUMER_NAME.matcher(name).matches()
-                && state.getHeader().getHistory().getConsumersCount() < MAX_CONSUMER_COUNT),
+                && state.getHeader().getHistory().getConsumersCount() < Limits.MAX_CONSUMER_COUNT),
         "the name is invalid, or the cluster has %d consumers. Delete one with 'tierflow history delete-consumer'"
-            .formatted(MAX_CONSUMER_COUNT));
+            .formatted(Limits.MAX_CONSUMER_COUNT));
     return state
         .editHeader()
         .getHistoryBuilder()

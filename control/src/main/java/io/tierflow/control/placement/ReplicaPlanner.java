@@ -4,6 +4,7 @@ import io.tierflow.control.placement.ReplicaLayout.Node;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
@@ -172,7 +173,8 @@ public final class ReplicaPlanner {
   private void advanceDrains() {
     for (Member member : List.copyOf(state.getMembers())) {
       if (member.getIntent() == Member.Intent.SERVE
-          || Membership.countReplicas(state, member.getNodeId()) > 0) {
+          || Membership.countReplicas(state, member.getNodeId()) > 0
+          || Histories.holdsIndex(state.getHeader(), member)) {
         continue;
       }
       if (member.getIntent() == Member.Intent.REMOVE) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.protocol.EventPages;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.Cursor;
@@ -17,6 +18,7 @@ import io.tierflow.protocol.schema.EventAnswer;
 import io.tierflow.protocol.schema.EventConsumerRecord;
 import io.tierflow.protocol.schema.EventProgress;
 import io.tierflow.protocol.schema.EventQuery;
+import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistoryOperation.OpenGap;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -42,6 +44,9 @@ public final class EventReader {
   private static final int MAX_QUEUED_BYTES = 2 << 20;
   private static final int MIN_ANSWER_BYTES = 64 << 10;
   private static final long REFRESH_TIMEOUT_MILLIS = 10_000;
+
+  /** A partition's time goes back by more than this only when the clocks are corrected. */
+  private static final long MAX_TIME_SKEW_MILLIS = 2_000;
 
   /** Runs on the loop. */
   public interface Listener {
@@ -75,6 +80,19 @@ public final class EventReader {
   private List<PagePosition> consumedPages = List.of();
 
   private long startCheckpoint;
+
+  /**
+   * If positive, the history was turned on at this checkpoint. The stream sends nothing later until
+   * it has sent all up to it, and then a gap.
+   */
+  private long restartCheckpoint;
+
+  /** The greatest checkpoint of a page that was sent since the last gap. */
+  private long maxSentCheckpoint;
+
+  /** The pages after the queued gap repeat some of this stream, so they need another one. */
+  private boolean endsAfterGap;
+
   private @Nullable Gap queuedGap;
   private List<StoredPage> queuedPages = new ArrayList<>();
   private List<Runnable> queuedCallbacks = new ArrayList<>();
@@ -101,8 +119,12 @@ public final class EventReader {
     }
     Cursor after = request.hasAfter() ? request.getAfter() : findAcknowledgedCursor(metadata);
     Cursor lastCursor = request.hasAfter() ? after : request.getLastCursor();
-    if (Lineage.isRelatedCursor(metadata, lastCursor)
-        && lastCursor.getCheckpoint() >= after.getCheckpoint()) {
+    boolean isRelated = Lineage.isRelatedCursor(metadata, lastCursor);
+    if (!isRelated && lastCursor.getClusterId() != 0 && Lineage.canGainAncestors(metadata)) {
+      failStream(Lineage.AWAITED_RESTORE_REASON, false);
+      return;
+    }
+    if (isRelated && lastCursor.getCheckpoint() >= after.getCheckpoint()) {
       consumedPages =
           request.getLastEventIdsList().stream()
               .flatMap(eventId -> EventPages.parseEventId(eventId).stream())
@@ -153,26 +175,30 @@ public final class EventReader {
       return;
     }
     if (cursor.hasExpired(answer)) {
-      openGap(createGapAtStart(Gap.Cause.EXPIRED));
+      openGap(createGapAtCursor(Gap.Cause.EXPIRED));
       return;
     }
+    detectRestart();
     boolean hasMore = cursor.applyAnswer(answer, progress, this::queuePage);
     if (progress.hasUndonePage()) {
       // A later event would replace the id that reveals the restore, before the gap is written.
       queuedPages.clear();
-      openGap(createGapAtStart(Gap.Cause.RESTORED).setHasUndoneEvent(true));
+      openGap(createGapAtCursor(Gap.Cause.RESTORED).setHasUndoneEvent(true));
       return;
     }
     hasProgressed = true;
     refreshes.removeIf(refresh ->
         answer.hasLiveProgress()
+            && restartCheckpoint == 0
             && answer.getQueryId() >= refresh.minQueryId()
             && cursor.isLive(refresh.slot())
             && queuedCallbacks.add(refresh.callback()));
     if (isBatchRequested) {
       requestBatch();
     }
-    if (hasMore || refreshes.stream().anyMatch(refresh -> cursor.isLive(refresh.slot()))) {
+    if (hasMore
+        || (restartCheckpoint == 0
+            && refreshes.stream().anyMatch(refresh -> cursor.isLive(refresh.slot())))) {
       sendQuery(answer.getPartitionId(), cursor);
     }
   }
@@ -192,11 +218,34 @@ public final class EventReader {
 
   private void startAfter(long checkpoint) {
     startCheckpoint = checkpoint;
+    restartCheckpoint = 0;
     progress = new SlotProgress(checkpoint, consumedPages);
   }
 
-  private OpenGap.Builder createGapAtStart(Gap.Cause cause) {
-    return OpenGap.newBuilder().setCause(cause).setCursor(createCursor(startCheckpoint));
+  private OpenGap.Builder createGapAtCursor(Gap.Cause cause) {
+    return createGap(cause, Math.max(startCheckpoint, sentResolved.getCursor().getCheckpoint()));
+  }
+
+  private OpenGap.Builder createGap(Gap.Cause cause, long checkpoint) {
+    return OpenGap.newBuilder().setCause(cause).setCursor(createCursor(checkpoint));
+  }
+
+  /** The first one stays, because the stream has dropped the pages that follow it. */
+  private void detectRestart() {
+    long checkpoint = readers.metadata.get().getHistory().getRestartCheckpoint();
+    if (restartCheckpoint == 0 && startCheckpoint < checkpoint) {
+      restartCheckpoint = checkpoint;
+    }
+  }
+
+  private void openRestartGapIfReached() {
+    History history = readers.metadata.get().getHistory();
+    if (restartCheckpoint <= history.getDeletedCheckpoint()) {
+      openGap(createGapAtCursor(Gap.Cause.EXPIRED));
+    } else if (restartCheckpoint <= Math.min(minimum.getCheckpoint(), getClosedCheckpoint())
+        && queuedPages.isEmpty()) {
+      openGap(createGap(Gap.Cause.EXPIRED, restartCheckpoint));
+    }
   }
 
   private void openGap(OpenGap.Builder operation) {
@@ -238,6 +287,12 @@ public final class EventReader {
     if (gap.getCause() != Gap.Cause.NEW_CONSUMER) {
       consumedPages = List.of();
     }
+    if (gap.getCause() == Gap.Cause.EXPIRED
+        && maxSentCheckpoint > gap.getCursor().getCheckpoint()) {
+      endsAfterGap = true;
+      return;
+    }
+    maxSentCheckpoint = 0;
     startAfter(gap.getCursor().getCheckpoint());
     cursorByPartition.clear();
     slotMap = List.of();
@@ -252,8 +307,10 @@ public final class EventReader {
   }
 
   private void queuePage(StoredPage page) {
-    queuedPages.add(page);
-    queuedBytes += page.getSerializedSize();
+    if (restartCheckpoint == 0 || page.getPosition().getCheckpoint() <= restartCheckpoint) {
+      queuedPages.add(page);
+      queuedBytes += page.getSerializedSize();
+    }
   }
 
   private void onTick() {
@@ -263,13 +320,13 @@ public final class EventReader {
     readers.context.loop().schedule(MILLISECONDS.toNanos(INTERVAL_MILLIS), this::onTick);
     refreshes.removeIf(refresh -> refresh.deadlineMillis() <= getNowMillis());
     continueAfterGap();
-    if (progress != null
-        && startCheckpoint < readers.metadata.get().getHistory().getRestartCheckpoint()) {
-      openGap(createGapAtStart(Gap.Cause.EXPIRED));
-    }
     if (progress != null && hasProgressed) {
       hasProgressed = false;
       minimum = progress.computeMinimum();
+    }
+    detectRestart();
+    if (progress != null && restartCheckpoint > 0) {
+      openRestartGapIfReached();
     }
     advanceResolved();
     if (isBatchRequested) {
@@ -286,6 +343,9 @@ public final class EventReader {
     }
     EventBatch batch =
         new EventBatch(queuedGap, queuedPages, isResolvedNew ? resolved : null, queuedCallbacks);
+    for (StoredPage page : queuedPages) {
+      maxSentCheckpoint = Math.max(maxSentCheckpoint, page.getPosition().getCheckpoint());
+    }
     boolean wasFull = queuedBytes >= MAX_QUEUED_BYTES;
     queuedGap = null;
     queuedPages = new ArrayList<>();
@@ -293,20 +353,35 @@ public final class EventReader {
     queuedBytes = 0;
     isBatchRequested = false;
     listener.onBatch(batch);
-    if (wasFull) {
+    if (endsAfterGap) {
+      failStream("The events after the gap begin with some that this stream has sent", false);
+    } else if (wasFull) {
       sendQueries();
     }
   }
 
+  /** During a backlog, and before the gap of a restart, only the cursor advances. */
   private void advanceResolved() {
-    if (progress != null && minimum.getTimeMillis() > 0) {
+    if (progress == null) {
+      return;
+    }
+    long checkpoint = Math.min(minimum.getCheckpoint(), getClosedCheckpoint());
+    if (restartCheckpoint == 0 && minimum.getTimeMillis() > 0) {
+      long timeMillis = minimum.getTimeMillis();
+      boolean isCorrected = timeMillis < resolved.getTimeMillis() - MAX_TIME_SKEW_MILLIS;
       resolved =
           Resolved.newBuilder()
-              .setCursor(createCursor(Math.min(minimum.getCheckpoint(), getClosedCheckpoint())))
-              .setTimeMillis(Math.max(resolved.getTimeMillis(), minimum.getTimeMillis()))
+              .setCursor(createCursor(checkpoint))
+              .setTimeMillis(
+                  isCorrected ? timeMillis : Math.max(resolved.getTimeMillis(), timeMillis))
               .setSnapshotCheckpoint(
                   Math.max(resolved.getSnapshotCheckpoint(), minimum.getSnapshotCheckpoint()))
               .build();
+      return;
+    }
+    checkpoint = restartCheckpoint > 0 ? Math.min(checkpoint, restartCheckpoint - 1) : checkpoint;
+    if (checkpoint > Math.max(startCheckpoint, resolved.getCursor().getCheckpoint())) {
+      resolved = resolved.toBuilder().setCursor(createCursor(checkpoint)).build();
     }
   }
 
@@ -353,7 +428,13 @@ public final class EventReader {
         .send(
             leader.getNodeId(),
             Envelope.newBuilder()
-                .setEventQuery(cursor.beginQuery(query, leader, getNowMillis(), progress))
+                .setEventQuery(
+                    cursor.beginQuery(
+                        query,
+                        leader,
+                        getNowMillis(),
+                        progress,
+                        Histories.hasRetainingLevel(readers.metadata.get())))
                 .build());
   }
 

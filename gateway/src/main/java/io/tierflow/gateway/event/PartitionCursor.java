@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's position in the live pages of one partition. A slot is scanned until its end, and is
- * then live until the term ends, the leader's buffer overflows or the slot moves.
+ * then live until the term ends, the leader's buffer overflows or the slot moves. A backlog is
+ * scanned in windows of checkpoints across all slots, so that the cursor advances meanwhile, and
+ * stays ahead of the deletion of the oldest events.
  */
 final class PartitionCursor {
   private static final int MAX_SCANNED_SLOTS = 256;
+  private static final long CHECKPOINTS_PER_WINDOW = 2;
   private static final long MIN_TIMEOUT_MILLIS = 1_000;
   private static final long MAX_TIMEOUT_MILLIS = 16_000;
 
@@ -25,6 +28,10 @@ final class PartitionCursor {
   final BitSet ownedSlots = new BitSet();
 
   private final BitSet liveSlots = new BitSet();
+
+  /** Their last scan had no result, as during a move, so they hold back no window. */
+  private final BitSet unansweredSlots = new BitSet();
+
   private long term;
   private long nextSequence;
 
@@ -46,11 +53,18 @@ final class PartitionCursor {
 
   /** Completes {@code query}, which replaces the pending one. */
   EventQuery beginQuery(
-      EventQuery.Builder query, LeaderHint leader, long nowMillis, SlotProgress progress) {
+      EventQuery.Builder query,
+      LeaderHint leader,
+      long nowMillis,
+      SlotProgress progress,
+      boolean usesWindows) {
     if (pendingQuery != null && nowMillis >= deadlineMillis) {
       timeoutMillis = Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS);
     }
     BitSet unscanned = getUnscannedSlots();
+    if (usesWindows) {
+      restrictToWindow(unscanned, query, progress);
+    }
     int slot = nextScanSlot;
     while (!unscanned.isEmpty() && query.getScanPositionsCount() < MAX_SCANNED_SLOTS) {
       slot = unscanned.nextSetBit(slot) < 0 ? unscanned.nextSetBit(0) : unscanned.nextSetBit(slot);
@@ -64,6 +78,22 @@ final class PartitionCursor {
         nowMillis + timeoutMillis + (query.getMayWait() ? Limits.MAX_EVENT_WAIT_MILLIS : 0);
     pendingQuery = query.setTerm(term).setNextSequence(nextSequence).build();
     return pendingQuery;
+  }
+
+  /** Removes from {@code slots} those that have no untaken page in the oldest window. */
+  private void restrictToWindow(BitSet slots, EventQuery.Builder query, SlotProgress progress) {
+    BitSet answeredSlots = (BitSet) slots.clone();
+    answeredSlots.andNot(unansweredSlots);
+    answeredSlots.stream()
+        .mapToLong(progress::getCheckpoint)
+        .min()
+        .ifPresent(start -> {
+          long end = start + CHECKPOINTS_PER_WINDOW;
+          query.setScanEndCheckpoint(end);
+          for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            slots.set(slot, progress.getCheckpoint(slot) < end);
+          }
+        });
   }
 
   boolean isAnswerPending(EventAnswer answer) {
@@ -92,6 +122,13 @@ final class PartitionCursor {
       progress.advanceSlot(slot, answer.getScanProgress());
       progress.finishScan(slot);
       liveSlots.set(slot);
+      unansweredSlots.clear(slot);
+      nextScanSlot = slot + 1;
+    }
+    for (PagePosition nextPage : answer.getNextPagesList()) {
+      progress.pauseScan(nextPage);
+      unansweredSlots.clear(nextPage.getSlot());
+      nextScanSlot = nextPage.getSlot() + 1;
     }
     answer.getMovedSlotsList().forEach(liveSlots::clear);
     for (StoredPage page : answer.getLivePagesList()) {
@@ -102,10 +139,13 @@ final class PartitionCursor {
     if (answer.hasLiveProgress()) {
       liveSlots.stream().forEach(slot -> progress.advanceSlot(slot, answer.getLiveProgress()));
     }
-    boolean hasScanned = answer.getScannedSlotsCount() > 0 || answer.getScannedPagesCount() > 0;
-    if (answer.getScannedSlotsCount() > 0) {
-      nextScanSlot = answer.getScannedSlotsList().getLast() + 1;
-    } else if (!hasScanned && pendingQuery != null && pendingQuery.getScanPositionsCount() > 0) {
+    boolean hasScanned =
+        answer.getScannedSlotsCount() + answer.getScannedPagesCount() + answer.getNextPagesCount()
+            > 0;
+    if (!hasScanned && pendingQuery != null && pendingQuery.getScanPositionsCount() > 0) {
+      pendingQuery
+          .getScanPositionsList()
+          .forEach(position -> unansweredSlots.set(position.getSlot()));
       nextScanSlot = (pendingQuery.getScanPositionsList().getLast().getSlot() + 1) % Slots.COUNT;
     }
     term = answer.getTerm();

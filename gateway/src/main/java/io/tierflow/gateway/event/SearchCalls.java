@@ -126,13 +126,19 @@ public final class SearchCalls {
     } else if (callsByQueryId.size() >= MAX_PENDING_COUNT) {
       callback.accept(TOO_MANY_SEARCHES);
     } else {
-      long queryId = registerCall(nodeId, timeoutMillis, callback);
-      context
-          .network()
-          .send(
-              nodeId,
-              Envelope.newBuilder().setSearchQuery(query.toBuilder().setQueryId(queryId)).build());
+      sendQuery(nodeId, query, timeoutMillis, callback);
     }
+  }
+
+  /** Asks {@code nodeId}, whichever node has the index. Calls {@code callback} once. */
+  public void sendQuery(
+      int nodeId, SearchQuery query, long timeoutMillis, Consumer<SearchAnswer> callback) {
+    long queryId = registerCall(nodeId, timeoutMillis, callback);
+    context
+        .network()
+        .send(
+            nodeId,
+            Envelope.newBuilder().setSearchQuery(query.toBuilder().setQueryId(queryId)).build());
   }
 
   private long registerCall(int nodeId, long timeoutMillis, Consumer<SearchAnswer> callback) {

@@ -74,6 +74,20 @@ final class SlotProgress {
     hasUndonePage |= expectedPageBySlot.remove(slot) != null;
   }
 
+  /** Call it when every page that precedes {@code nextPage} in its slot has been taken. */
+  void pauseScan(PagePosition nextPage) {
+    int slot = nextPage.getSlot();
+    PagePosition expected = expectedPageBySlot.get(slot);
+    hasUndonePage |= expected != null && EventPages.ORDER_IN_SLOT.compare(expected, nextPage) < 0;
+    advanceSlot(
+        slot, EventProgress.newBuilder().setCheckpoint(nextPage.getCheckpoint() - 1).build());
+  }
+
+  /** Returns the last checkpoint of which {@code slot} has no untaken page. */
+  long getCheckpoint(int slot) {
+    return progress[slot].getCheckpoint();
+  }
+
   /** Returns whether a slot lacks a page that the consumer has, which only a restore can cause. */
   boolean hasUndonePage() {
     return hasUndonePage;
@@ -85,7 +99,7 @@ final class SlotProgress {
     }
   }
 
-  /** The time is 0 until every slot has advanced. */
+  /** The time is 0 while the scan of any slot has not reached its end. */
   EventProgress computeMinimum() {
     long checkpoint = Long.MAX_VALUE;
     long timeMillis = Long.MAX_VALUE;

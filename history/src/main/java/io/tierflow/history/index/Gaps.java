@@ -6,18 +6,25 @@ import static io.tierflow.history.store.Column.GAP_CHECKPOINT;
 import static io.tierflow.history.store.Column.INSTANCE_KEY;
 import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.ROOT_INSTANCE_KEY;
+import static io.tierflow.history.store.Column.STATE;
 
 import io.tierflow.history.store.Row;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Gap;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Repairs the index after a gap. Snapshots rewrite the row of every open entity with a later
  * checkpoint, so an open row that still has an earlier one has ended in the gap, in an unknown way.
  */
 final class Gaps {
+  private static final Map<Table, String> OPEN_STATES =
+      Map.of(Table.INSTANCE, Tables.ACTIVE, Table.ELEMENT, Tables.ACTIVE, Table.JOB, "CREATED");
+
   private final Tables tables;
 
   Gaps(Tables tables) {
@@ -26,15 +33,50 @@ final class Gaps {
 
   void beginRepair(Gap gap) throws SQLException {
     if (gap.getCause() == Gap.Cause.RESTORED) {
-      Sql isUndone = Sql.createSql(CHECKPOINT + " > ?", gap.getRestoredCheckpoint());
-      for (Table table : Table.findTablesWith(ROOT_INSTANCE_KEY).reversed()) {
-        tables.deleteRows(table, isUndone, INSTANCE_KEY);
-      }
+      discardChangesAfter(gap.getRestoredCheckpoint());
     }
     tables
         .getStatus()
         .setNumber(GAP_CHECKPOINT, gap.getCursor().getCheckpoint())
         .setNumber(IS_RESYNCHRONIZING, 1);
+  }
+
+  /**
+   * A row has only the checkpoint of its last change, so a later one does not show whether its
+   * entity began before the cut. If the row has what no snapshot repeats, which is earlier rows of
+   * an instance and the time of an activation, it is opened again, and the repair decides.
+   */
+  private void discardChangesAfter(long cutCheckpoint) throws SQLException {
+    Sql isUndone = Sql.createSql(CHECKPOINT + " > ?", cutCheckpoint);
+    Sql hasOnlyUndoneRows = isUndone;
+    List<Table> dependents = new ArrayList<>(Table.findTablesWith(ROOT_INSTANCE_KEY));
+    dependents.remove(Table.INSTANCE);
+    for (Table table : dependents) {
+      hasOnlyUndoneRows =
+          Sql.formatSql(
+              "%s AND NOT EXISTS (SELECT 1 FROM %s AS item WHERE item.instance_key = %s.instance_key AND %s)",
+              hasOnlyUndoneRows,
+              table,
+              Table.INSTANCE,
+              Sql.createSql("item.checkpoint <= ?", cutCheckpoint));
+    }
+    tables.deleteRows(Table.INSTANCE, hasOnlyUndoneRows, INSTANCE_KEY);
+    for (Table table : Table.findTablesWith(ROOT_INSTANCE_KEY).reversed()) {
+      String openState = OPEN_STATES.get(table);
+      if (openState == null) {
+        tables.deleteRows(table, isUndone, INSTANCE_KEY);
+      } else {
+        tables.changeRows(
+            table,
+            isUndone,
+            INSTANCE_KEY,
+            chunk ->
+                chunk.forEach(row ->
+                    row.setText(STATE, openState)
+                        .setNumberIf(END_TIME, false, 0)
+                        .setNumber(CHECKPOINT, cutCheckpoint)));
+      }
+    }
   }
 
   void finishRepair(long snapshotCheckpoint) throws SQLException {

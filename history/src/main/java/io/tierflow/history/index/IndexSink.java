@@ -1,10 +1,7 @@
 package io.tierflow.history.index;
 
-import static io.tierflow.history.store.Column.CHECKPOINT;
-import static io.tierflow.history.store.Column.CLUSTER_ID;
 import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.RESOLVED_TIME;
-import static io.tierflow.history.store.Column.TIMELINE_ID;
 import static io.tierflow.history.store.Column.USED_BYTES;
 import static io.tierflow.history.store.Column.WRITER_EPOCH;
 
@@ -37,7 +34,8 @@ public final class IndexSink implements EventSink {
   private final SlotPositions positions = new SlotPositions();
   private long writerEpoch;
   private boolean mayLackSearchIndexes;
-  private Cursor cursor = Cursor.getDefaultInstance();
+
+  private Cursor committedCursor = Cursor.getDefaultInstance();
 
   private IndexSink(Database database, RetentionLimits limits) throws SQLException {
     this.database = database;
@@ -85,6 +83,7 @@ public final class IndexSink implements EventSink {
           "The index has format version %d, but this release reads %d. Use the release that wrote it"
               .formatted(version, Schema.VERSION));
     }
+    Schema.createAddedTables(database, session);
     writerEpoch = tables.getStatus().getNumber(WRITER_EPOCH);
     positions.loadPositions(session);
     commitTransaction();
@@ -92,7 +91,7 @@ public final class IndexSink implements EventSink {
 
   @Override
   public Cursor getCursor() {
-    return cursor;
+    return committedCursor;
   }
 
   /** A page that several staged batches change is written once. */
@@ -150,7 +149,8 @@ public final class IndexSink implements EventSink {
       }
       if (response.hasResolved()) {
         Resolved resolved = response.getResolved();
-        setCursor(resolved.getCursor()).setNumber(RESOLVED_TIME, resolved.getTimeMillis());
+        StoredCursor.writeCursor(tables, resolved.getCursor());
+        setResolvedTime(resolved.getTimeMillis());
         snapshotCheckpoint = resolved.getSnapshotCheckpoint();
       }
     }
@@ -159,19 +159,17 @@ public final class IndexSink implements EventSink {
   }
 
   private void applyGap(Gap gap) throws SQLException {
-    if (gap.getCause() == Gap.Cause.RESTORED) {
-      positions.clearPositions();
-    }
+    positions.clearPositions();
     gaps.beginRepair(gap);
-    setCursor(gap.getCursor());
+    StoredCursor.writeCursor(tables, gap.getCursor());
   }
 
-  private Row setCursor(Cursor newCursor) throws SQLException {
-    return tables
-        .getStatus()
-        .setNumber(CLUSTER_ID, newCursor.getClusterId())
-        .setNumber(TIMELINE_ID, newCursor.getTimelineId())
-        .setNumber(CHECKPOINT, newCursor.getCheckpoint());
+  /** A stream that is catching up has no time. */
+  private void setResolvedTime(long timeMillis) throws SQLException {
+    if (timeMillis > 0) {
+      new Retention(session, tables, limits).recordTimeStep(timeMillis);
+      tables.getStatus().setNumber(RESOLVED_TIME, timeMillis);
+    }
   }
 
   private void applyRetention() throws SQLException, IOException {
@@ -203,13 +201,7 @@ public final class IndexSink implements EventSink {
   }
 
   private void commitTransaction() throws SQLException {
-    Row status = tables.getStatus();
-    cursor =
-        Cursor.newBuilder()
-            .setClusterId(status.getNumber(CLUSTER_ID))
-            .setTimelineId(status.getNumber(TIMELINE_ID))
-            .setCheckpoint(status.getNumber(CHECKPOINT))
-            .build();
+    committedCursor = StoredCursor.readCursor(tables);
     tables.flushChanges();
     positions.writeChanges(session);
     session.commitTransaction();

@@ -154,6 +154,9 @@ final class Projection {
       if (event.getIsSnapshot() && !precedesGap(row)) {
         return;
       }
+      if (event.getIsSnapshot() && row.getNumber(CHECKPOINT) > 0) {
+        instance.setNumber(IS_HISTORY_CUT, 1);
+      }
       setContext(row, event);
       switch (target.table()) {
         case ELEMENT -> applyElement(row, event);
@@ -181,10 +184,9 @@ final class Projection {
     Instance instance = event.getInstance();
     Instance.Action action = instance.getAction();
     boolean hasEnded = action == Instance.Action.COMPLETED || action == Instance.Action.TERMINATED;
-    boolean hasMissedEvents =
-        oldRow == null
-            ? action != Instance.Action.STARTED || event.getIsSnapshot()
-            : precedesGap(oldRow);
+    // The events after a gap can repeat a start, and then repeat all that followed it.
+    boolean isStart = action == Instance.Action.STARTED && !event.getIsSnapshot();
+    boolean hasMissedEvents = !isStart && (oldRow == null || precedesGap(oldRow));
     Row row = rows.getOrCreateRow(Table.INSTANCE, Tables.createId(event.getInstanceKey()));
     setContext(row, event)
         .setText(STATE, hasEnded ? action.name() : Tables.ACTIVE)
@@ -202,7 +204,7 @@ final class Projection {
         .setNumber(VERSION, instance.getDefinitionVersion())
         .setText(VERSION_TAG, instance.getVersionTag())
         .setText(NAME, instance.getProcessName());
-    if (hasEnded || event.getIsSnapshot()) {
+    if (hasEnded || isStart || event.getIsSnapshot()) {
       TokenSets.clearTokens(row);
     } else {
       tables.getTokenSets().addTokens(row, Map.of());

@@ -58,7 +58,10 @@ final class SlotPositions {
     return true;
   }
 
-  /** The stream repeats what a restore has not undone, and may reuse ids of what it has. */
+  /**
+   * After a gap, every event that follows its cursor is applied again: the snapshots that repair it
+   * can be among them, and a restored cluster may reuse the ids of what it has undone.
+   */
   void clearPositions() {
     Arrays.fill(eventIds, "");
     loggedCount = MAX_LOGGED_COUNT;

@@ -38,6 +38,11 @@ final class Tables {
 
   private static final int ROWS_PER_DELETION = 1024;
 
+  @FunctionalInterface
+  interface ChunkChange {
+    void changeChunk(List<Row> chunk) throws SQLException;
+  }
+
   private final Session session;
   private final RowCache rows;
   private final TokenSets tokenSets;
@@ -91,6 +96,25 @@ final class Tables {
    * @param order an indexed number column that is not null in any matching row
    */
   void deleteRows(Table table, Sql condition, Column order) throws SQLException {
+    changeRows(
+        table,
+        condition,
+        order,
+        chunk -> {
+          for (Row row : chunk) {
+            rows.deleteRow(row);
+          }
+          flushChanges();
+          deleteDependents(table, chunk.stream().map(Row::getKey).toList());
+        });
+  }
+
+  /**
+   * Passes the rows that match {@code condition} to {@code change} in chunks, and marks the history
+   * of their instances as cut. A changed row must no longer match.
+   */
+  void changeRows(Table table, Sql condition, Column order, ChunkChange change)
+      throws SQLException {
     flushChanges();
     long start = Long.MIN_VALUE;
     List<Row> chunk;
@@ -108,10 +132,9 @@ final class Tables {
         if (instance != null) {
           instance.setNumber(IS_HISTORY_CUT, 1);
         }
-        rows.deleteRow(row);
       }
+      change.changeChunk(chunk);
       flushChanges();
-      deleteDependents(table, chunk.stream().map(Row::getKey).toList());
     } while (chunk.size() == ROWS_PER_DELETION);
   }
 

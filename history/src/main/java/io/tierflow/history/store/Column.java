@@ -96,6 +96,10 @@ public enum Column {
   WRITER_EPOCH(Type.NUMBER),
   CLUSTER_ID(Type.NUMBER),
   TIMELINE_ID(Type.NUMBER),
+  ANCESTOR_CLUSTER_ID(Type.NUMBER),
+  /** The stream's time before and after a step forward. */
+  TIME_BEFORE_STEP(Type.NUMBER),
+  TIME_AFTER_STEP(Type.NUMBER),
   /** The index has every event that was committed before this time. */
   RESOLVED_TIME(Type.NULLABLE_NUMBER),
   /** The checkpoint of the last gap. */

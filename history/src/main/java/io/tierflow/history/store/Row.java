@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,12 @@ public final class Row {
 
   public Row addNumber(Column column, long delta) {
     return setNumber(column, getNumber(column) + delta);
+  }
+
+  /** Requires a row of the same table, with the same primary key. */
+  public Row copyValues(Row source) {
+    Collections.copy(values, source.values);
+    return this;
   }
 
   private Row setValue(Column column, @Nullable Object value) {

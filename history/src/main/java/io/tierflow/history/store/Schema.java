@@ -8,7 +8,10 @@ import java.util.stream.Stream;
 
 /** Creates the tables and their indexes. */
 public final class Schema {
-  /** The key of the row of {@link Table#STATUS}. Any change of a table needs a new version. */
+  /**
+   * The key of the row of {@link Table#STATUS}. Any change of a table needs a new version. An added
+   * table does not, if a writer that ignores it leaves it valid.
+   */
   public static final long VERSION = 2;
 
   private Schema() {}
@@ -30,6 +33,12 @@ public final class Schema {
         session.executeUpdate(Sql.createSql(defineIndex(index)));
       }
     }
+  }
+
+  /** Creates the tables that 0.4.0 lacks. */
+  public static void createAddedTables(Database database, Session session) throws SQLException {
+    createTable(database, session, Table.ANCESTOR);
+    createTable(database, session, Table.TIME_STEP);
   }
 
   /** Requires the tables. */

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -79,6 +80,41 @@ public final class SqliteDatabase implements Database {
       }
     }
     return Path.of(newName);
+  }
+
+  /** Makes the main file complete and durable by itself. Requires that it has no writer. */
+  public void truncateLog() throws SQLException {
+    Connection connection = openWriter();
+    try (Session session = new Session(connection)) {
+      // A connection's first statement reads the schema, which would lock it within a transaction.
+      connection.setAutoCommit(true);
+      if ((Long) runCheckpoint(session, "TRUNCATE").getFirst() != 0) {
+        throw new SQLException("A search still reads the log of " + file);
+      }
+    }
+  }
+
+  /** Neither may have a writer. After a power loss, this one is whole, in its old or new state. */
+  public void replaceWith(SqliteDatabase replacement) throws IOException, SQLException {
+    replacement.truncateLog();
+    if (Files.exists(file)) {
+      truncateLog();
+    }
+    deleteLog();
+    Files.move(replacement.file, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
+      directory.force(true);
+    }
+  }
+
+  public void deleteFiles() throws IOException {
+    deleteLog();
+    Files.deleteIfExists(file);
+  }
+
+  private void deleteLog() throws IOException {
+    Files.deleteIfExists(Path.of(file + "-shm"));
+    Files.deleteIfExists(Path.of(file + "-wal"));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tierflow.history.store;
 import static io.tierflow.history.store.Column.ACTIVATED_ELEMENT_IDS;
 import static io.tierflow.history.store.Column.ACTIVATION_TIME;
 import static io.tierflow.history.store.Column.ACTIVE_COUNT;
+import static io.tierflow.history.store.Column.ANCESTOR_CLUSTER_ID;
 import static io.tierflow.history.store.Column.ASSIGNEE;
 import static io.tierflow.history.store.Column.BATCH_KEY;
 import static io.tierflow.history.store.Column.BUSINESS_ID;
@@ -63,6 +64,8 @@ import static io.tierflow.history.store.Column.TARGET_DEFINITION_KEY;
 import static io.tierflow.history.store.Column.TERMINATED_COUNT;
 import static io.tierflow.history.store.Column.TERMINATED_ELEMENT_IDS;
 import static io.tierflow.history.store.Column.TIMELINE_ID;
+import static io.tierflow.history.store.Column.TIME_AFTER_STEP;
+import static io.tierflow.history.store.Column.TIME_BEFORE_STEP;
 import static io.tierflow.history.store.Column.TOKEN_SET_HASH;
 import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 import static io.tierflow.history.store.Column.TYPE;
@@ -189,6 +192,10 @@ public enum Table {
   DEFINITION(List.of(DEFINITION_KEY), List.of(PROCESS_ID, VERSION, VERSION_TAG, NAME)),
   /** A log of the last applied event of each slot. */
   POSITION(List.of(SEQUENCE_NUMBER), List.of(EVENT_IDS)),
+  /** The ancestors in the cursors of the cluster CLUSTER_ID. */
+  ANCESTOR(List.of(CLUSTER_ID, SEQUENCE_NUMBER), List.of(ANCESTOR_CLUSTER_ID, CHECKPOINT)),
+  /** At most one row: the last step of the stream's time that the retention has delayed. */
+  TIME_STEP(List.of(SEQUENCE_NUMBER), List.of(TIME_BEFORE_STEP, TIME_AFTER_STEP)),
   /** One row. CLUSTER_ID, TIMELINE_ID and CHECKPOINT are the cursor. */
   STATUS(
       List.of(FORMAT_VERSION),

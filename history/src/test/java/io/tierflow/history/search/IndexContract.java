@@ -380,7 +380,7 @@ public abstract class IndexContract {
    * Checks what holds whatever gaps and retention have removed: no item is wrong, no open item is
    * missing, an instance with missing items says so, and all counts equal the items.
    */
-  private void assertHasAllOpenItems(FakeCluster cluster) throws SQLException {
+  void assertHasAllOpenItems(FakeCluster cluster) throws SQLException {
     HistoryModel model = new HistoryModel(cluster.getEvents());
     List<JsonNode> instances = listItems(Entity.PROCESS_INSTANCE);
     List<Long> instanceKeys = listKeys(Entity.PROCESS_INSTANCE, instances);
@@ -506,7 +506,7 @@ public abstract class IndexContract {
     return answer.get("page");
   }
 
-  private List<JsonNode> listItems(Entity entity) {
+  List<JsonNode> listItems(Entity entity) {
     List<JsonNode> items = new ArrayList<>();
     ObjectNode request = MAPPER.createObjectNode();
     JsonNode answer;
@@ -523,7 +523,7 @@ public abstract class IndexContract {
     return searches.searchItems(entity, request.toString().getBytes(UTF_8));
   }
 
-  private static List<Long> listKeys(Entity entity, List<? extends JsonNode> items) {
+  static List<Long> listKeys(Entity entity, List<? extends JsonNode> items) {
     return items.stream()
         .map(item -> item.get(ModelSearches.KEY_NAMES.get(entity)).asLong())
         .toList();

@@ -2,9 +2,12 @@ package io.tierflow.history.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.history.index.IndexMerge;
 import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
+import io.tierflow.history.store.Row;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.SqliteDatabase;
@@ -19,12 +22,16 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class SqliteIndexTest extends IndexContract {
+class SqliteIndexTest extends IndexRecoveryContract {
   @TempDir Path directory;
 
   @Override
@@ -47,6 +54,48 @@ class SqliteIndexTest extends IndexContract {
     copyEvents(cluster, NO_LIMITS, new Random(1));
 
     assertThat(countInstanceIndexes()).isEqualTo(Index.getIndexes(Table.INSTANCE).size());
+  }
+
+  /** The second index began after the first had stopped, and either can be the one that goes on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeKeepsTheHistoryOfTwoIndexes(boolean continuesOlder) throws Exception {
+    Database target = database;
+    Database source = new SqliteDatabase(directory.resolve("source.db"));
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.runCheckpoints(8);
+    database = continuesOlder ? target : source;
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    Set<List<Object>> expectedRows = listEndedRows();
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(8);
+    database = continuesOlder ? source : target;
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    assertThat(expectedRows.addAll(listEndedRows())).isTrue();
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    database = target;
+
+    IndexMerge.mergeHistory(source, target, Long.MAX_VALUE);
+    IndexMerge.mergeHistory(source, target, Long.MAX_VALUE);
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+
+    assertHasAllOpenItems(cluster);
+    assertThat(listEndedRows()).containsAll(expectedRows);
+  }
+
+  private Set<List<Object>> listEndedRows() throws SQLException {
+    Set<List<Object>> rows = new HashSet<>();
+    try (Session session = new Session(database.openReader(Duration.ofMinutes(1)))) {
+      for (Table table : Table.findTablesWith(Column.END_TIME)) {
+        for (Row row : session.queryRows(table, Sql.createSql("WHERE end_time IS NOT NULL"))) {
+          rows.add(List.of(table, row.getKey(), row.getNumber(Column.END_TIME)));
+        }
+      }
+    }
+    return rows;
   }
 
   /** The log of the positions is replaced by a copy several times. */

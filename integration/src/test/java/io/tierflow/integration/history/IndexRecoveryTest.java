@@ -6,9 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
 import io.camunda.zeebe.model.bpmn.Bpmn;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.tierflow.export.GrpcEventSource;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.integration.support.TestCluster;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.event.ReadRequest;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +41,7 @@ class IndexRecoveryTest {
     String location = directory.resolve("backups").toString();
     try (TestCluster cluster = new TestCluster(directory.resolve("source"), 2, SETTINGS);
         CamundaClient client = cluster.openClient(0)) {
-      client
-          .newDeployResourceCommand()
-          .addProcessModel(
-              Bpmn.createExecutableProcess("parcel").startEvent().userTask("review").done(),
-              "parcel.bpmn")
-          .execute();
+      deployProcess(client);
       replaceInstances(client);
       waitForIndex(cluster);
 
@@ -68,6 +73,65 @@ class IndexRecoveryTest {
       runCommand(restored, "restore", "finish");
       waitForIndex(restored);
     }
+  }
+
+  @Test
+  void drainWaitsUntilAnotherNodeHasCopiedTheIndex() throws Exception {
+    Map<String, String> settings = Map.of("warm-up", "0s", "partitions", "1", "replicas", "1");
+    try (TestCluster cluster = new TestCluster(directory, 2, settings);
+        CamundaClient client = cluster.openClient(0)) {
+      deployProcess(client);
+      replaceInstances(client);
+      waitForIndex(cluster);
+      Path formerFile = findIndexFile(1);
+      // No event has this value, so only a copy of the file can show it.
+      try (Session session = new Session(new SqliteDatabase(formerFile).openWriter())) {
+        session.executeUpdate(Sql.createSql("CREATE TABLE marker AS SELECT 7"));
+        session.commitTransaction();
+      }
+
+      runCommand(cluster, "node", "drain", "--id=1", "--wait");
+
+      try (Session session = new Session(new SqliteDatabase(findIndexFile(0)).openWriter())) {
+        assertThat(session.queryNumber(Sql.createSql("SELECT * FROM marker"), 0)).isEqualTo(7);
+      }
+      replaceInstances(client);
+      waitForIndex(cluster);
+      waitUntil(() -> assertThat(formerFile).doesNotExist());
+      assertServesEveryConsumer(cluster);
+    }
+  }
+
+  private static void assertServesEveryConsumer(TestCluster cluster) throws Exception {
+    ManagedChannel channel =
+        ManagedChannelBuilder.forTarget(cluster.cluster.getAddresses().getFirst())
+            .usePlaintext()
+            .build();
+    try {
+      GrpcEventSource source = new GrpcEventSource(List.of(channel));
+      for (int index = 1; index < Limits.MAX_CONSUMER_COUNT; index++) {
+        var stream =
+            source.openStream(ReadRequest.newBuilder().setConsumer("sink" + index).build());
+        assertThat(stream.pollResponse(Duration.ofMinutes(1))).isNotNull();
+      }
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private Path findIndexFile(int nodeId) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("node-" + nodeId + "/data/history"))) {
+      return files.filter(file -> file.toString().endsWith(".sqlite")).findFirst().orElseThrow();
+    }
+  }
+
+  private static void deployProcess(CamundaClient client) {
+    client
+        .newDeployResourceCommand()
+        .addProcessModel(
+            Bpmn.createExecutableProcess("parcel").startEvent().userTask("review").done(),
+            "parcel.bpmn")
+        .execute();
   }
 
   /** Cancels the oldest instance, and starts three. */

@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class EventsService {
   private static final Logger LOG = LoggerFactory.getLogger(EventsService.class);
   private static final String SERVICE_NAME = "tierflow.v1.Events";
-  private static final int MAX_STREAM_COUNT = 8;
+
+  /** Every consumer can use this node, and replace a stream whose end it has not noticed yet. */
+  private static final int MAX_STREAM_COUNT = 2 * Limits.MAX_CONSUMER_COUNT;
+
   private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
 
   /** Another thread can see the transport's readiness late. */

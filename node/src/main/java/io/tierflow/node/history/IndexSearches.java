@@ -88,7 +88,8 @@ record IndexSearches(Searches searches, Refresher refresher, Executor pool) {
           searches.searchCallTree(entity, query.getKey(), query.getBody().toByteArray());
       case COUNT_BY_PROCESS -> searches.countRunningInstances(false, query.getBody().toByteArray());
       case COUNT_BY_VERSION -> searches.countRunningInstances(true, query.getBody().toByteArray());
-      case UNRECOGNIZED -> throw new IllegalArgumentException("The kind of search is unknown");
+      case READ_FILE, UNRECOGNIZED ->
+          throw new IllegalArgumentException("The kind of search is unknown");
     };
   }
 }

@@ -69,11 +69,11 @@ final class LocalEventSource {
     return isDiskNearlyFull;
   }
 
-  private void submitOperation(
-      HistoryOperation.Builder change, Consumer<ControlResponse> callback) {
-    ControlRequest operation = ControlRequest.newBuilder().setHistory(change).build();
+  /** {@code callback} runs on the loop. */
+  void submitOperation(HistoryOperation.Builder operation, Consumer<ControlResponse> callback) {
+    ControlRequest request = ControlRequest.newBuilder().setHistory(operation).build();
     loop.execute(
-        () -> core.getControlPlane().submitRequest(operation, CONTROL_TIMEOUT_MILLIS, callback));
+        () -> core.getControlPlane().submitRequest(request, CONTROL_TIMEOUT_MILLIS, callback));
   }
 
   /** It holds one batch, and asks for the next one meanwhile. */

@@ -13,6 +13,9 @@ import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Restores;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.History;
+import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
@@ -24,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -33,12 +37,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's streams of events, and the embedded index while the control group assigns it to this
  * node. On any other node it starts no thread and loads no database.
  */
 public final class NodeHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeHistory.class);
   private static final int SEARCH_THREAD_COUNT = 2;
   private static final int MAX_QUEUED_SEARCHES = 64;
 
@@ -48,10 +55,18 @@ public final class NodeHistory {
   /** The index leaves the rest of the disk to the state, whatever its limit. */
   private static final int MAX_DISK_SHARE_DIVISOR = 4;
 
-  /** What a writer is started with. {@link IndexSpace} decides when it pauses. */
-  private record Assignment(Path file, RetentionLimits limits, boolean isPaused) {}
+  private static final long CHUNK_TIMEOUT_MILLIS = 20_000;
+
+  /**
+   * What a writer is started with. {@link IndexSpace} decides when it pauses.
+   *
+   * @param sourceNodeId if present, a former index node whose file is copied first
+   */
+  private record Assignment(
+      Path file, RetentionLimits limits, boolean isPaused, OptionalInt sourceNodeId) {}
 
   private final int nodeId;
+  private final EventLoop loop;
   private final Path directory;
   private final long diskBytes;
   private final IndexSpace space;
@@ -74,6 +89,10 @@ public final class NodeHistory {
           Thread.ofPlatform().name("index-search-", 0).daemon().factory());
 
   private @Nullable Assignment assignment;
+
+  /** The file that this node has as a former index node, until the present one has copied it. */
+  private @Nullable Path formerFile;
+
   private Future<?> writing = CompletableFuture.completedFuture(null);
   private volatile @Nullable IndexSearches searches;
   private volatile Supplier<String> stallSource = () -> "";
@@ -83,6 +102,7 @@ public final class NodeHistory {
       EventLoop loop, NodeCore core, Path dataDirectory, long diskBytes, DiskSpace diskSpace)
       throws IOException {
     this.nodeId = core.getNodeId();
+    this.loop = loop;
     this.directory = dataDirectory.resolve("history");
     this.diskBytes = diskBytes;
     this.space = new IndexSpace(diskSpace);
@@ -129,20 +149,27 @@ public final class NodeHistory {
   }
 
   private synchronized void onMetadata(Metadata metadata) {
+    if (writers.isShutdown()) {
+      return;
+    }
+    updateFormerFile(metadata);
     Assignment next = findAssignment(metadata);
     source.setDiskNearlyFull(
         metadata.getMembersList().stream().anyMatch(Member::getDiskNearlyFull));
     if (next != null && space.mustReleaseEvents(metadata.getHistory())) {
       source.deleteConsumer(Limits.INDEX_CONSUMER_NAME);
     }
-    if (writers.isShutdown() || Objects.equals(next, assignment)) {
+    if (Objects.equals(next, assignment)) {
       return;
     }
     assignment = next;
     writing.cancel(true);
     stallSource = () -> "";
-    if (next == null) {
+    if (next == null || next.sourceNodeId().isPresent()) {
       searches = null;
+      if (next != null && !next.isPaused()) {
+        startCopy(next.sourceNodeId().getAsInt(), metadata);
+      }
       return;
     }
     IndexWriter writer = new IndexWriter(source, next.file(), next.limits());
@@ -157,28 +184,102 @@ public final class NodeHistory {
     }
   }
 
+  private void startCopy(int sourceNodeId, Metadata metadata) {
+    IndexCopy copy =
+        new IndexCopy(new FormerNode(sourceNodeId), sourceNodeId, getFile(metadata), metadata);
+    writing = writers.submit(copy);
+    stallSource = copy::describeStall;
+  }
+
+  /** A node that was removed from the cluster has left the list without a copy. */
+  private void updateFormerFile(Metadata metadata) {
+    Path previous = formerFile;
+    History history = metadata.getHistory();
+    formerFile = history.getFormerIndexNodeIdsList().contains(nodeId) ? getFile(metadata) : null;
+    if (previous != null
+        && formerFile == null
+        && history.getSettings().getIndexNodeId() != nodeId
+        && metadata.getMembersList().stream().anyMatch(member -> member.getNodeId() == nodeId)) {
+      writers.execute(() -> deleteCopiedFile(previous));
+    }
+  }
+
+  private static void deleteCopiedFile(Path file) {
+    try {
+      new SqliteDatabase(file).deleteFiles();
+    } catch (IOException e) {
+      LOG.warn("The history index {} has been copied, but cannot be deleted", file, e);
+    }
+  }
+
+  private Path getFile(Metadata metadata) {
+    return directory.resolve("index-%016x.sqlite".formatted(metadata.getClusterId()));
+  }
+
   private @Nullable Assignment findAssignment(Metadata metadata) {
     HistorySettings settings = metadata.getHistory().getSettings();
+    OptionalInt sourceNodeId =
+        metadata.getMembersList().stream()
+            .filter(member -> member.getState() != Member.State.DOWN)
+            .mapToInt(Member::getNodeId)
+            .filter(metadata.getHistory().getFormerIndexNodeIdsList()::contains)
+            .findFirst();
     // A standby's partitions answer no reader until its promotion.
-    if (!SearchCalls.isIndexEnabled(settings)
-        || settings.getIndexNodeId() != nodeId
-        || Restores.isPausing(metadata.getRestore())) {
+    boolean hasWriter =
+        SearchCalls.isIndexEnabled(settings) && !Restores.isPausing(metadata.getRestore());
+    if (settings.getIndexNodeId() != nodeId || (!hasWriter && sourceNodeId.isEmpty())) {
       return null;
     }
     return new Assignment(
-        directory.resolve("index-%016x.sqlite".formatted(metadata.getClusterId())),
+        getFile(metadata),
         new RetentionLimits(
             Duration.ofMillis(settings.getIndexRetentionMillis()),
             Math.min(settings.getIndexMaxBytes(), diskBytes / MAX_DISK_SHARE_DIVISOR)),
-        space.checkPause());
+        space.checkPause(),
+        sourceNodeId);
   }
 
   private void submitQuery(SearchQuery query, Consumer<SearchAnswer> callback) {
     IndexSearches current = searches;
-    if (current == null) {
+    if (query.getKind() == SearchQuery.Kind.READ_FILE) {
+      readFormerFile(query.getKey(), callback);
+    } else if (current == null) {
       callback.accept(SearchCalls.NO_LOCAL_INDEX);
     } else {
       current.submitQuery(query, callback);
+    }
+  }
+
+  /** The read follows the end of the last writer, whose thread it takes. */
+  private synchronized void readFormerFile(long offset, Consumer<SearchAnswer> callback) {
+    Path file = formerFile;
+    if (file == null || writers.isShutdown()) {
+      callback.accept(SearchCalls.NO_LOCAL_INDEX);
+    } else {
+      writers.execute(() -> callback.accept(IndexCopy.readChunk(file, offset)));
+    }
+  }
+
+  private final class FormerNode implements IndexCopy.Source {
+    private final int sourceNodeId;
+
+    FormerNode(int sourceNodeId) {
+      this.sourceNodeId = sourceNodeId;
+    }
+
+    @Override
+    public void readChunk(long offset, Consumer<SearchAnswer> callback) {
+      SearchQuery query =
+          SearchQuery.newBuilder().setKind(SearchQuery.Kind.READ_FILE).setKey(offset).build();
+      loop.execute(
+          () -> searchCalls.sendQuery(sourceNodeId, query, CHUNK_TIMEOUT_MILLIS, callback));
+    }
+
+    @Override
+    public void finishCopy(Consumer<ControlResponse> callback) {
+      HistoryOperation.Builder operation = HistoryOperation.newBuilder();
+      operation.getFinishIndexCopyBuilder().setSourceNodeId(sourceNodeId).setTargetNodeId(nodeId);
+      source.submitOperation(operation, callback);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tierflow.partition.event;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.partition.commit.EventBuffer;
 import io.tierflow.protocol.EventPages;
@@ -11,6 +12,8 @@ import io.tierflow.protocol.schema.EventQuery;
 import io.tierflow.protocol.schema.PagePosition;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,8 @@ final class EventQueries {
 
   /** The buffer no longer retains pages for a reader that is silent for this long. */
   private static final long READER_TIMEOUT_MILLIS = 2 * MAX_WAIT_MILLIS;
+
+  private static final long LAST_CHECKPOINT = Long.MAX_VALUE - 1;
 
   /** A reader's newest query. */
   private static final class Read {
@@ -127,12 +132,17 @@ final class EventQueries {
         read.query.getScanPositionsList().stream()
             .filter(position -> state.directory.isServing(position.getSlot()))
             .toList();
-    List<KeyRange> ranges = positions.stream().map(EventQueries::getRangeAfter).toList();
+    // A checkpoint that has not closed can still get pages.
+    long requestedEnd = read.query.getScanEndCheckpoint();
+    long endCheckpoint =
+        requestedEnd > 0 && requestedEnd <= read.arrivalProgress.getCheckpoint()
+            ? requestedEnd
+            : LAST_CHECKPOINT;
     long moveCount = buffer.getMoveCount();
     state.pipeline.runAfterApply(() ->
         state.environment.searchScans.submitScan(
             () -> !state.ended && read.equals(readByReaderId.get(read.query.getReaderId())),
-            () -> scanSlots(positions, ranges, read.query.getMaxBytes()),
+            () -> scanSlots(positions, endCheckpoint, read.query.getMaxBytes()),
             answer -> {
               boolean isValid =
                   buffer.getMoveCount() == moveCount && read.sequence >= buffer.getFirstSequence();
@@ -144,18 +154,25 @@ final class EventQueries {
             }));
   }
 
-  private static KeyRange getRangeAfter(PagePosition position) {
+  private static KeyRange getRangeAfter(PagePosition position, long endCheckpoint) {
     int slot = position.getSlot();
+    ByteString start =
+        EventPages.createKey(slot, position.getCheckpoint(), position.getCounter() + 1);
     return new KeyRange(
-        EventPages.createKey(slot, position.getCheckpoint(), position.getCounter() + 1),
-        EventPages.createKey(slot, Long.MAX_VALUE, 0));
+        start,
+        position.getCheckpoint() > endCheckpoint
+            ? start
+            : EventPages.createKey(slot, endCheckpoint + 1, 0));
   }
 
   /** Blocks. */
   private EventAnswer.Builder scanSlots(
-      List<PagePosition> positions, List<KeyRange> ranges, int maxBytes) {
+      List<PagePosition> positions, long endCheckpoint, int maxBytes) {
+    List<KeyRange> ranges =
+        positions.stream().map(position -> getRangeAfter(position, endCheckpoint)).toList();
     List<List<KeyValue>> records = state.reader.scanUpToBytes(ranges, Integer.MAX_VALUE, maxBytes);
     EventAnswer.Builder answer = EventAnswer.newBuilder();
+    List<KeyRange> remainders = new ArrayList<>();
     long sizeBytes = 0;
     for (int index = 0; index < records.size(); index++) {
       for (KeyValue page : records.get(index)) {
@@ -163,7 +180,22 @@ final class EventQueries {
       }
       sizeBytes += KeyValue.sumSizeBytes(records.get(index));
       if (sizeBytes < maxBytes) {
+        remainders.add(
+            new KeyRange(
+                ranges.get(index).end(),
+                EventPages.createKey(positions.get(index).getSlot(), LAST_CHECKPOINT + 1, 0)));
+      }
+    }
+    List<List<KeyValue>> nextPages =
+        endCheckpoint == LAST_CHECKPOINT
+            ? Collections.nCopies(remainders.size(), List.of())
+            : state.reader.scan(remainders, 1, Integer.MAX_VALUE);
+    for (int index = 0; index < remainders.size(); index++) {
+      if (nextPages.get(index).isEmpty()) {
         answer.addScannedSlots(positions.get(index).getSlot());
+      } else {
+        KeyValue page = nextPages.get(index).getFirst();
+        answer.addNextPages(EventPages.createPage(page.key(), page.value()).getPosition());
       }
     }
     return answer;

@@ -57,6 +57,7 @@ public final class SimulatedConsumer {
   private Cursor cursor = Cursor.getDefaultInstance();
   private final Map<Integer, String> lastEventIdBySlot = new TreeMap<>();
   private boolean storesCursor = true;
+  private long resolvedTimeMillis;
   private boolean isPaused;
   private boolean restartsAtRandom = true;
 
@@ -79,6 +80,10 @@ public final class SimulatedConsumer {
   /** Like an export to Kafka that restarts for each stream. */
   public void resumeFromAcknowledgedCursor() {
     storesCursor = false;
+  }
+
+  public long getResolvedTimeMillis() {
+    return resolvedTimeMillis;
   }
 
   public Cursor getCursor() {
@@ -234,6 +239,7 @@ public final class SimulatedConsumer {
       }
       if (batch.resolved() != null) {
         cursor = batch.resolved().getCursor();
+        resolvedTimeMillis = batch.resolved().getTimeMillis();
         if (pendingRepair != null
             && batch.resolved().getSnapshotCheckpoint() >= pendingRepair.checkpoint()) {
           repairs.add(pendingRepair);

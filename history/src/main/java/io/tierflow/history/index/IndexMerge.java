@@ -1,0 +1,145 @@
+package io.tierflow.history.index;
+
+import static io.tierflow.history.store.Column.ACTIVATION_TIME;
+import static io.tierflow.history.store.Column.CHECKPOINT;
+import static io.tierflow.history.store.Column.END_TIME;
+import static io.tierflow.history.store.Column.GAP_CHECKPOINT;
+import static io.tierflow.history.store.Column.INCIDENT_COUNT;
+import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
+import static io.tierflow.history.store.Column.ROOT_INSTANCE_KEY;
+
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.Row;
+import io.tierflow.history.store.RowCache;
+import io.tierflow.history.store.RowCache.RowId;
+import io.tierflow.history.store.Schema;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.Table;
+import io.tierflow.protocol.event.Cursor;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Adds to an index the ended history that another index of the same cluster has. Open entities stay
+ * as they are, because only they must agree with the cursor. A repeat changes nothing, so an
+ * interrupted merge starts again. Neither index may have a writer meanwhile.
+ */
+public final class IndexMerge {
+  private static final int ROWS_PER_TRANSACTION = 4096;
+
+  /** {@code isLoaded} is true if the index has every instance that ran at {@code cursor}. */
+  public record Position(Cursor cursor, boolean isLoaded) {}
+
+  private final Tables tables;
+  private final RowCache rows;
+  private final long maxCheckpoint;
+
+  private IndexMerge(Session target, long maxCheckpoint) {
+    this.tables = new Tables(target);
+    this.rows = tables.getRows();
+    this.maxCheckpoint = maxCheckpoint;
+  }
+
+  /** The cursor is empty if the database has no index. */
+  public static Position readPosition(Database database) throws SQLException {
+    try (Session session = new Session(database.openWriter())) {
+      Schema.createTable(database, session, Table.STATUS);
+      Row status = new Tables(session).getStatus();
+      return new Position(
+          StoredCursor.readPosition(status).build(), status.getNumber(IS_RESYNCHRONIZING) == 0);
+    }
+  }
+
+  /** The source's rows after {@code maxCheckpoint} are omitted, because a restore undid them. */
+  public static void mergeHistory(Database source, Database target, long maxCheckpoint)
+      throws SQLException, InterruptedException {
+    try (Session input = new Session(source.openWriter());
+        Session output = new Session(target.openWriter())) {
+      IndexMerge merge = new IndexMerge(output, maxCheckpoint);
+      for (Row definition : input.queryRows(Table.DEFINITION, Sql.createSql(""))) {
+        merge.rows.getOrCreateRow(Table.DEFINITION, getId(definition)).copyValues(definition);
+      }
+      // The instances come first, because the other rows need theirs.
+      for (Table table : Table.findTablesWith(ROOT_INSTANCE_KEY).reversed()) {
+        for (List<Row> chunk = readChunk(input, table, Tables.createId(Long.MIN_VALUE));
+            !chunk.isEmpty();
+            chunk = readChunk(input, table, getId(chunk.getLast()))) {
+          if (Thread.interrupted()) {
+            throw new InterruptedException();
+          }
+          merge.mergeChunk(table, chunk);
+          output.commitTransaction();
+          target.limitLog(output);
+        }
+      }
+    }
+  }
+
+  private static List<Row> readChunk(Session input, Table table, RowId after) throws SQLException {
+    String key = table.getOwnerColumn() + ", " + table.getKeyColumns().getLast();
+    return input.queryRows(
+        table,
+        Sql.createSql(
+            "WHERE (%s) > (?, ?) ORDER BY %s LIMIT %d".formatted(key, key, ROWS_PER_TRANSACTION),
+            after.ownerKey(),
+            after.key()));
+  }
+
+  private void mergeChunk(Table table, List<Row> chunk) throws SQLException {
+    rows.loadOwners(Table.INSTANCE, chunk.stream().map(Row::getOwnerKey).distinct().toList());
+    rows.loadRows(table, chunk.stream().map(IndexMerge::getId).toList());
+    for (Row row : chunk) {
+      if (row.getNumber(CHECKPOINT) <= maxCheckpoint
+          && (table == Table.INSTANCE || tables.findInstance(row.getOwnerKey()) != null)) {
+        mergeRow(table, row);
+      }
+    }
+    tables.flushChanges();
+  }
+
+  private void mergeRow(Table table, Row row) throws SQLException {
+    Row present = rows.findRow(table, getId(row));
+    if (table.getColumns().contains(ACTIVATION_TIME) && present != null) {
+      copyActivationTime(row, present);
+      copyActivationTime(present, row);
+    }
+    boolean isNeededAsOwner = table == Table.INSTANCE && present == null && isAwaited(row);
+    if ((isOpen(row) && !isNeededAsOwner)
+        || (present != null
+            && !isOpen(present)
+            && present.getNumber(CHECKPOINT) >= row.getNumber(CHECKPOINT))) {
+      return;
+    }
+    if (table == Table.INSTANCE) {
+      // Both refer to other rows of its own index.
+      row.setNumber(INCIDENT_COUNT, present == null ? 0 : present.getNumber(INCIDENT_COUNT));
+      TokenSets.clearTokens(row);
+    }
+    rows.getOrCreateRow(table, getId(row)).copyValues(row);
+  }
+
+  /** Returns whether the target's next events, or the repair of its gap, will correct the row. */
+  private boolean isAwaited(Row instance) throws SQLException {
+    Row status = tables.getStatus();
+    long checkpoint = instance.getNumber(CHECKPOINT);
+    return checkpoint > status.getNumber(CHECKPOINT)
+        || (status.getNumber(IS_RESYNCHRONIZING) == 1
+            && checkpoint <= status.getNumber(GAP_CHECKPOINT));
+  }
+
+  /** A row from a snapshot lacks that time. */
+  private static void copyActivationTime(Row source, Row target) {
+    if (source.getValue(ACTIVATION_TIME) instanceof Long time) {
+      target.setNumber(ACTIVATION_TIME, time);
+    }
+  }
+
+  private static boolean isOpen(Row row) {
+    return row.getTable().getColumns().contains(END_TIME) && row.getValue(END_TIME) == null;
+  }
+
+  private static RowId getId(Row row) {
+    return new RowId(row.getOwnerKey(), row.getKey());
+  }
+}

@@ -1,0 +1,130 @@
+package io.tierflow.history.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.Table;
+import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What an index keeps across gaps, restores and clock errors, in every database. */
+public abstract class IndexRecoveryContract extends IndexContract {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsWhatPrecedesTheCutOfARestore(long seed) throws Exception {
+    FakeCluster lost = new FakeCluster(seed, Level.VARIABLES);
+    lost.runCheckpoints(10);
+    lost.takeSnapshots();
+    copyEvents(lost, NO_LIMITS, new Random(seed));
+    FakeCluster restored = new FakeCluster(seed, Level.VARIABLES);
+    restored.runCheckpoints(7);
+    restored.finishRestore();
+    restored.takeSnapshots();
+    restored.runCheckpoints(2);
+
+    copyEvents(restored, NO_LIMITS, new Random(seed));
+
+    assertHasAllOpenItems(restored);
+    assertHasEveryItem(restored);
+  }
+
+  /**
+   * The index has read beyond the gap's cursor in some slots, through snapshots that it ignored.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void repairsAGapFromSnapshotsThatItHadReadBefore(long seed) throws Exception {
+    FakeCluster cluster = new FakeCluster(seed, Level.VARIABLES);
+    cluster.runCheckpoints(4);
+    copyEvents(cluster, NO_LIMITS, new Random(seed));
+    cluster.runCheckpoints(2);
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      var stream = cluster.openStream(ReadRequest.newBuilder().setAfter(sink.getCursor()).build());
+      cluster.expireEvents();
+      cluster.takeSnapshots();
+      cluster.runCheckpoints(2);
+      for (int index = 0; index < 40; index++) {
+        sink.writeResponses(List.of(stream.createResponse().toBuilder().clearResolved().build()));
+      }
+    }
+
+    copyEvents(cluster, NO_LIMITS, new Random(seed));
+
+    assertHasAllOpenItems(cluster);
+    assertHasEveryItem(cluster);
+  }
+
+  @Test
+  void stepOfTheClocksCountsTowardTheRetentionOnlyAfterADay() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.runCheckpoints(8);
+    RetentionLimits limits = new RetentionLimits(Duration.ofDays(7), Long.MAX_VALUE);
+    copyEvents(cluster, limits, new Random(1));
+    int instanceCount = listItems(Entity.PROCESS_INSTANCE).size();
+
+    for (int offsetHours : List.of(8 * 24, 0, 9 * 24, 9 * 24 + 23)) {
+      writeResolvedTime(cluster, limits, Duration.ofHours(offsetHours));
+      assertThat(listItems(Entity.PROCESS_INSTANCE)).hasSize(instanceCount);
+    }
+    writeResolvedTime(cluster, limits, Duration.ofDays(10));
+
+    assertThat(listItems(Entity.PROCESS_INSTANCE))
+        .hasSizeLessThan(instanceCount)
+        .allMatch(item -> item.get("endDate").isNull());
+  }
+
+  private void writeResolvedTime(FakeCluster cluster, RetentionLimits limits, Duration offset)
+      throws IOException {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    response
+        .getResolvedBuilder()
+        .setCursor(cluster.getLastCursor())
+        .setTimeMillis(cluster.getTimeMillis() + offset.toMillis());
+    try (IndexSink sink = IndexSink.openSink(database, limits)) {
+      sink.writeResponses(List.of(response.build()));
+    }
+  }
+
+  /** The tables of 0.4.0 lack the two that were added. */
+  @Test
+  void storesTheAncestorsOfItsCursorInTablesOfThePreviousRelease() throws Exception {
+    IndexSink.openSink(database, NO_LIMITS).close();
+    try (Session session = new Session(database.openWriter())) {
+      session.executeUpdate(Sql.formatSql("DROP TABLE %s", Table.ANCESTOR));
+      session.executeUpdate(Sql.formatSql("DROP TABLE %s", Table.TIME_STEP));
+      session.commitTransaction();
+    }
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    var cursor = response.getGapBuilder().getCursorBuilder().setClusterId(-3).setCheckpoint(30);
+    cursor.addAncestorsBuilder().setClusterId(9).setCheckpoint(10);
+    cursor.addAncestorsBuilder().setClusterId(-2).setCheckpoint(20);
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      sink.writeResponses(List.of(response.build()));
+    }
+
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      assertThat(sink.getCursor()).isEqualTo(response.getGap().getCursor());
+    }
+  }
+
+  private void assertHasEveryItem(FakeCluster cluster) {
+    HistoryModel model = new HistoryModel(cluster.getEvents());
+    for (Entity entity : Entity.values()) {
+      assertThat(listKeys(entity, listItems(entity)))
+          .containsExactlyInAnyOrderElementsOf(
+              listKeys(entity, model.findItems(entity, _ -> true)));
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.tierflow.protocol;
+
+import io.tierflow.protocol.schema.History;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.MetadataOrBuilder;
+
+/** Queries on the events and the index in the metadata. */
+public final class Histories {
+  private static final int RETAINING_FEATURE_LEVEL = 5;
+
+  private Histories() {}
+
+  /**
+   * Returns whether every node reads a backlog by checkpoints, applies the events after a gap
+   * again, copies an index that moves, and relates cursors by their ancestors.
+   */
+  public static boolean hasRetainingLevel(MetadataOrBuilder metadata) {
+    return metadata.getFeatureLevel() >= RETAINING_FEATURE_LEVEL;
+  }
+
+  /** Returns whether {@code member} runs, and has history that no other node has copied yet. */
+  public static boolean holdsIndex(MetadataOrBuilder metadata, Member member) {
+    History history = metadata.getHistory();
+    return hasRetainingLevel(metadata)
+        && member.getState() != Member.State.DOWN
+        && history.getConsumersList().stream()
+            .anyMatch(consumer -> consumer.getName().equals(Limits.INDEX_CONSUMER_NAME))
+        && (history.getSettings().getIndexNodeId() == member.getNodeId()
+            || history.getFormerIndexNodeIdsList().contains(member.getNodeId()));
+  }
+}
