@@ -2,6 +2,11 @@ package io.tierflow.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.StatusException;
+import io.grpc.stub.ClientCalls;
+import io.tierflow.export.DefaultStateFiles;
 import io.tierflow.export.GrpcEventSource;
 import io.tierflow.export.JsonLinesSink;
 import io.tierflow.export.KafkaSink;
@@ -13,8 +18,9 @@ import io.tierflow.history.stream.EventConsumer;
 import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.loadtest.DurationConverter;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import io.tierflow.node.admin.AdminService;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.Metadata;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -23,8 +29,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
-import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -76,7 +80,7 @@ final class ExportCommand implements Callable<Integer> {
       names = "--state-file",
       paramLabel = "FILE",
       description =
-          "Records what standard output or Kafka has received, so that a restarted export learns of a restore of the cluster. Default: one for each --consumer, --to and --address, in tierflow/exports under XDG_STATE_HOME or ~/.local/state.")
+          "Records what standard output or Kafka has received, so that a restarted export learns of a restore of the cluster. Default: one for each consumer and cluster, in tierflow/exports under XDG_STATE_HOME or ~/.local/state.")
   @Nullable Path stateFile;
 
   @Option(
@@ -102,7 +106,7 @@ final class ExportCommand implements Callable<Integer> {
               new GrpcEventSource(client.openChannels()),
               isDatabase
                   ? createDatabaseSinks()
-                  : TrackedSink.createFactory(createStreamSinks(), getStateFile()),
+                  : TrackedSink.createFactory(createStreamSinks(), () -> selectStateFile(client)),
               new EventConsumer.Timing(
                   isDatabase ? DATABASE_LINGER : STREAM_LINGER, MAX_BACKOFF, IDLE_TIMEOUT))
           .copyEvents();
@@ -112,20 +116,38 @@ final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private Path getStateFile() {
+  private Path selectStateFile(AdminClient client) throws IOException {
     if (stateFile != null) {
       return stateFile;
     }
     String stateHome =
         System.getenv()
             .getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
-    String identity =
-        String.join(" ", consumer, destination, new TreeSet<>(connection.addresses).toString());
-    return Path.of(
-        stateHome,
-        "tierflow",
-        "exports",
-        UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString());
+    return new DefaultStateFiles(
+            Path.of(stateHome, "tierflow", "exports"), consumer, destination, connection.addresses)
+        .selectFile(fetchMetadata(client));
+  }
+
+  /** Unlike the other commands, an export retries after every failure that a stream survives. */
+  private static Metadata fetchMetadata(AdminClient client) throws IOException {
+    IOException failure = new IOException("No node has joined a cluster yet");
+    for (Channel channel : client.openChannels()) {
+      try {
+        Metadata metadata =
+            ClientCalls.blockingV2UnaryCall(
+                    channel,
+                    AdminService.GET_CLUSTER_VIEW,
+                    CallOptions.DEFAULT.withDeadlineAfter(IDLE_TIMEOUT),
+                    ClusterViewRequest.getDefaultInstance())
+                .getMetadata();
+        if (metadata.getClusterId() != 0) {
+          return metadata;
+        }
+      } catch (StatusException e) {
+        failure = GrpcEventSource.requireTransientFailure(e);
+      }
+    }
+    throw failure;
   }
 
   private EventSink.Factory createDatabaseSinks() {
@@ -136,9 +158,7 @@ final class ExportCommand implements Callable<Integer> {
 
   private EventSink.Factory createStreamSinks() throws IOException {
     if (destination.isEmpty()) {
-      return () ->
-          new JsonLinesSink(new FileOutputStream(FileDescriptor.out))
-              .endPartialLine(Path.of("/dev/stdout"));
+      return JsonLinesSink::openStandardOutput;
     }
     Matcher url = KAFKA_URL.matcher(destination);
     if (!url.matches()) {

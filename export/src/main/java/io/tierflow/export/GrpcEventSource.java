@@ -75,6 +75,15 @@ public final class GrpcEventSource implements EventSource {
     ClientCalls.futureUnaryCall(channels.get(channelIndex).newCall(ACKNOWLEDGE, options), request);
   }
 
+  /** Throws {@link PermanentFailureException} unless a repeat of the call may succeed. */
+  public static IOException requireTransientFailure(StatusException failure) {
+    if (PERMANENT_CODES.contains(failure.getStatus().getCode())) {
+      throw new PermanentFailureException(
+          "The cluster refuses the stream of events: " + failure.getMessage(), failure);
+    }
+    return new IOException("The stream of events failed: " + failure.getMessage(), failure);
+  }
+
   private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> describeMethod(
       String name, MethodType type, Q request, R response) {
     return MethodDescriptor.newBuilder(
@@ -97,11 +106,7 @@ public final class GrpcEventSource implements EventSource {
       } catch (TimeoutException e) {
         return null;
       } catch (StatusException e) {
-        if (PERMANENT_CODES.contains(e.getStatus().getCode())) {
-          throw new PermanentFailureException(
-              "The cluster refuses the stream of events: " + e.getMessage(), e);
-        }
-        throw new IOException("The stream of events failed: " + e.getMessage(), e);
+        throw requireTransientFailure(e);
       }
     }
 

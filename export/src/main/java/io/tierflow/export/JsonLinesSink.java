@@ -5,6 +5,9 @@ import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -13,13 +16,33 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one line per event or gap. A line counts as delivered once the stream has flushed it. */
+/**
+ * Writes one line per event or gap. A line counts as delivered once the stream has flushed it, and
+ * in a regular file once it is synced, which a new cursor causes before it is acknowledged.
+ */
 public final class JsonLinesSink implements EventSink {
   private final OutputStream output;
+  private final Flushable storage;
+  private Cursor syncedCursor = Cursor.getDefaultInstance();
 
   /** The caller closes {@code output}, which must report failures, unlike System.out. */
   public JsonLinesSink(OutputStream output) {
+    this(output, () -> {});
+  }
+
+  /** A flush of {@code storage} makes the flushed lines durable. */
+  JsonLinesSink(OutputStream output, Flushable storage) {
     this.output = output;
+    this.storage = storage;
+  }
+
+  /** Writes to standard output, whether that is a file or not. */
+  public static JsonLinesSink openStandardOutput() throws IOException {
+    Path path = Path.of("/dev/stdout");
+    FileOutputStream output = new FileOutputStream(FileDescriptor.out);
+    return Files.isRegularFile(path)
+        ? new JsonLinesSink(output, FileDescriptor.out::sync).endPartialLine(path)
+        : new JsonLinesSink(output);
   }
 
   /**
@@ -27,7 +50,7 @@ public final class JsonLinesSink implements EventSink {
    *
    * @param path what the output appends to. Only a regular file keeps earlier lines
    */
-  public JsonLinesSink endPartialLine(Path path) throws IOException {
+  JsonLinesSink endPartialLine(Path path) throws IOException {
     if (Files.isRegularFile(path) && Files.isReadable(path) && Files.size(path) > 0) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
         file.seek(file.length() - 1);
@@ -47,8 +70,12 @@ public final class JsonLinesSink implements EventSink {
   @Override
   public void writeResponses(List<ReadResponse> responses) throws IOException {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    Cursor cursor = syncedCursor;
+    boolean hasGap = false;
     for (ReadResponse response : responses) {
+      cursor = response.hasResolved() ? response.getResolved().getCursor() : cursor;
       if (response.hasGap()) {
+        hasGap = true;
         lines.write(EventJson.encodeGap(response.getGap()));
         lines.write('\n');
       }
@@ -60,6 +87,10 @@ public final class JsonLinesSink implements EventSink {
     try {
       lines.writeTo(output);
       output.flush();
+      if (hasGap || !cursor.equals(syncedCursor)) {
+        storage.flush();
+        syncedCursor = cursor;
+      }
     } catch (IOException e) {
       // A closed pipe never reopens, and a retry would continue a partly written line.
       throw new PermanentFailureException(

@@ -6,6 +6,7 @@ import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,12 +14,16 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -28,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one record per event. Its key is the root instance's, so an instance's events are in one
- * partition, and its header {@code id} is the event's. A gap goes to every partition.
+ * partition, and its header {@code id} is the event's. A gap goes to every partition, so only one
+ * that was added since can be empty beside others, and another gap precedes its first event.
  */
 public final class KafkaSink implements EventSink {
   /**
@@ -48,12 +54,20 @@ public final class KafkaSink implements EventSink {
           ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG,
           false);
 
+  private static final long PARTITION_CHECK_INTERVAL_MILLIS = 1_000;
+
   private final KafkaProducer<byte[], byte[]> producer;
+  private final Map<String, Object> settings;
   private final String topic;
   private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
 
-  private KafkaSink(KafkaProducer<byte[], byte[]> producer, String topic) {
-    this.producer = producer;
+  /** The number that the keys are hashed to, or 0 before the first record. */
+  private int partitionCount;
+
+  private KafkaSink(Map<String, Object> settings, String topic) {
+    this.producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    this.settings = settings;
     this.topic = topic;
   }
 
@@ -72,9 +86,7 @@ public final class KafkaSink implements EventSink {
     }
     return () -> {
       try {
-        return new KafkaSink(
-            new KafkaProducer<>(allSettings, new ByteArraySerializer(), new ByteArraySerializer()),
-            topic);
+        return new KafkaSink(allSettings, topic);
       } catch (ConfigException e) {
         throw new PermanentFailureException("A Kafka setting is invalid: " + e.getMessage(), e);
       } catch (KafkaException e) {
@@ -96,21 +108,20 @@ public final class KafkaSink implements EventSink {
     try {
       for (ReadResponse response : responses) {
         if (response.hasGap()) {
-          for (PartitionInfo partition : producer.partitionsFor(topic)) {
-            sendRecord(
-                new ProducerRecord<>(
-                    topic, partition.partition(), null, EventJson.encodeGap(response.getGap())));
-          }
+          updatePartitionCount();
+          sendGap(response.getGap(), 0, partitionCount);
+        } else if (response.getEventsCount() > 0) {
+          updatePartitionCount();
         }
         Iterator<byte[]> values = EventJson.encodeEvents(response.getEventsList()).iterator();
         for (Event event : response.getEventsList()) {
           byte[] key = Long.toString(event.getRootInstanceKey()).getBytes(UTF_8);
-          var record = new ProducerRecord<>(topic, key, values.next());
+          var record = new ProducerRecord<>(topic, selectPartition(key), key, values.next());
           record.headers().add("id", event.getId().getBytes(UTF_8));
           sendRecord(record);
         }
       }
-      producer.flush();
+      flushRecords();
     } catch (InterruptException e) {
       // Kafka has set the thread's flag again, which InterruptedException implies is clear.
       Thread.interrupted();
@@ -126,6 +137,76 @@ public final class KafkaSink implements EventSink {
     if (failure != null) {
       throw new IOException("Kafka failed: " + failure.getMessage(), failure);
     }
+  }
+
+  private void updatePartitionCount() throws IOException, InterruptedException {
+    int newCount = producer.partitionsFor(topic).size();
+    int oldCount = partitionCount == 0 ? countUsedPartitions(newCount) : partitionCount;
+    if (newCount < partitionCount) {
+      throw createShrinkFailure();
+    }
+    partitionCount = newCount;
+    if (oldCount > 0 && oldCount < newCount) {
+      // The added partitions come last, because a new process recognizes them by being empty.
+      Gap gap = Gap.newBuilder().setCause(Gap.Cause.REPARTITIONED).build();
+      sendGap(gap, 0, oldCount);
+      flushRecords();
+      sendGap(gap, oldCount, newCount);
+      flushRecords();
+    }
+  }
+
+  /** Returns the index of the first partition that has never had a record, or {@code count}. */
+  private int countUsedPartitions(int count) throws IOException, InterruptedException {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    for (int index = 0; index < count; index++) {
+      request.put(new TopicPartition(topic, index), OffsetSpec.latest());
+    }
+    Admin admin = Admin.create(settings);
+    try {
+      return admin.listOffsets(request).all().get().entrySet().stream()
+          .filter(end -> end.getValue().offset() == 0)
+          .mapToInt(end -> end.getKey().partition())
+          .min()
+          .orElse(count);
+    } catch (ExecutionException e) {
+      throw new IOException("The offsets of the topic %s are unknown: %s".formatted(topic, e), e);
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** It is the producer's own choice, for a number of partitions that changes only with a gap. */
+  private @Nullable Integer selectPartition(byte[] key) {
+    return settings.containsKey(ProducerConfig.PARTITIONER_CLASS_CONFIG)
+        ? null
+        : BuiltInPartitioner.partitionForKey(key, partitionCount);
+  }
+
+  private void sendGap(Gap gap, int startPartition, int endPartition) {
+    for (int partition = startPartition; partition < endPartition; partition++) {
+      sendRecord(new ProducerRecord<>(topic, partition, null, EventJson.encodeGap(gap)));
+    }
+  }
+
+  /** The producer would retry for ever a record whose partition no longer exists. */
+  private void flushRecords() throws IOException, InterruptedException {
+    Thread flush =
+        Thread.ofVirtual()
+            .uncaughtExceptionHandler(
+                (_, failure) -> firstFailure.compareAndSet(null, new KafkaException(failure)))
+            .start(producer::flush);
+    while (!flush.join(Duration.ofMillis(PARTITION_CHECK_INTERVAL_MILLIS))) {
+      if (producer.partitionsFor(topic).size() < partitionCount) {
+        throw createShrinkFailure();
+      }
+    }
+  }
+
+  private IOException createShrinkFailure() {
+    return new IOException(
+        "The topic %s was created again, with fewer than %d partitions"
+            .formatted(topic, partitionCount));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback has the result.

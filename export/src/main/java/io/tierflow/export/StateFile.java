@@ -11,10 +11,11 @@ import java.io.BufferedInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An export's last cursor and the last event id of each slot, as a log of delimited ReadRequests.
- * It never chooses where a stream starts, so an outdated or missing file loses no event.
+ * It never chooses where a stream starts, so an outdated or missing file loses no event. Each
+ * change is synced, because the destination can keep its events through a power loss.
  */
 final class StateFile {
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
@@ -101,15 +103,31 @@ final class StateFile {
     return isNew;
   }
 
+  /** Returns an empty cursor if {@code file} has none. */
+  static Cursor readCursor(Path file) throws IOException {
+    List<ReadRequest> changes = readChanges(file);
+    return changes.isEmpty() ? Cursor.getDefaultInstance() : changes.getLast().getLastCursor();
+  }
+
   private void loadChanges() throws IOException {
+    for (ReadRequest change : readChanges(file)) {
+      setCursor(change.getLastCursor());
+      change.getLastEventIdsList().forEach(this::advanceSlot);
+    }
+  }
+
+  private static List<ReadRequest> readChanges(Path file) throws IOException {
+    List<ReadRequest> changes = new ArrayList<>();
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-      for (ReadRequest change; (change = ReadRequest.parseDelimitedFrom(input)) != null; ) {
-        setCursor(change.getLastCursor());
-        change.getLastEventIdsList().forEach(this::advanceSlot);
+      // The zeros that a power loss can leave at the end parse as changes without a cursor.
+      for (ReadRequest change;
+          (change = ReadRequest.parseDelimitedFrom(input)) != null && change.hasLastCursor(); ) {
+        changes.add(change);
       }
     } catch (InvalidProtocolBufferException e) {
       LOG.debug("The last change in {} is incomplete, so its events were not exported", file, e);
     }
+    return changes;
   }
 
   private void appendChange(Collection<String> eventIds) {
@@ -131,6 +149,9 @@ final class StateFile {
     try {
       writeChange(temporaryFile, describeContent(), false);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel directory = FileChannel.open(file.resolveSibling(""))) {
+        directory.force(true);
+      }
     } catch (IOException e) {
       throw wrapFailure(e);
     }
@@ -139,8 +160,9 @@ final class StateFile {
 
   private static void writeChange(Path path, ReadRequest change, boolean appends)
       throws IOException {
-    try (OutputStream output = new FileOutputStream(path.toFile(), appends)) {
+    try (FileOutputStream output = new FileOutputStream(path.toFile(), appends)) {
       change.writeDelimitedTo(output);
+      output.getFD().sync();
     }
   }
 

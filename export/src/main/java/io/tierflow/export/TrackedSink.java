@@ -25,6 +25,28 @@ public final class TrackedSink implements EventSink {
     return () -> new TrackedSink(destinations.openSink(), state);
   }
 
+  /** Names a state file, or throws IOException if a later call may succeed. */
+  @FunctionalInterface
+  public interface FileSelector {
+    Path selectFile() throws IOException;
+  }
+
+  /** Calls {@code selector} for each sink until it has succeeded. */
+  public static EventSink.Factory createFactory(
+      EventSink.Factory destinations, FileSelector selector) {
+    return new EventSink.Factory() {
+      private EventSink.@Nullable Factory tracked;
+
+      @Override
+      public EventSink openSink() throws IOException {
+        if (tracked == null) {
+          tracked = createFactory(destinations, selector.selectFile());
+        }
+        return tracked.openSink();
+      }
+    };
+  }
+
   @Override
   public @Nullable Cursor getCursor() {
     return destination.getCursor();

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,24 @@ class JsonLinesSinkTest {
             {"gap":{"cause":"EXPIRED","cursor":{"clusterId":"18446744073709551615","checkpoint":"7"}}}
             {"id":"a","instanceKey":"9223372036854775807","variable":{"name":"größe\\n","value":"[1]"}}
             """);
+  }
+
+  @Test
+  void syncsTheLinesOfACursorBeforeItIsAcknowledged() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
+    cluster.runCheckpoints(3);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    AtomicReference<String> syncedText = new AtomicReference<>("");
+
+    try (RunningConsumer consumer =
+        new RunningConsumer(
+            cluster,
+            () -> new JsonLinesSink(output, () -> syncedText.set(output.toString(UTF_8))))) {
+      consumer.waitUntilAcknowledged(cluster);
+    }
+
+    RunningConsumer.assertDelivered(
+        ExportedJson.parseEvents(syncedText.get().lines().toList()), cluster.getEvents());
   }
 
   @Test

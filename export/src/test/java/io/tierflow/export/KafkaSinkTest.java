@@ -12,6 +12,7 @@ import io.tierflow.history.testing.RunningConsumer;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -29,6 +33,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 @Timeout(300)
@@ -117,6 +123,66 @@ class KafkaSinkTest {
     assertThat(readRecords("refusal"))
         .extracting(ConsumerRecord::value)
         .containsExactly("{\"id\":\"before\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gapPrecedesTheUseOfAnAddedPartition(boolean restarts) throws Exception {
+    String topic = "growth-" + restarts;
+    EventSink.Factory sinks = createRefreshingFactory(topic);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", server.getAddress()));
+        EventSink first = sinks.openSink()) {
+      admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+      first.writeResponses(createEvents());
+      admin
+          .createPartitions(Map.of(topic, NewPartitions.increaseTo(KafkaServer.PARTITION_COUNT)))
+          .all()
+          .get();
+      while (readRecords(topic).stream().allMatch(record -> record.partition() == 0)) {
+        try (EventSink second = sinks.openSink()) {
+          (restarts ? second : first).writeResponses(createEvents());
+        }
+      }
+    }
+
+    assertThat(readRecords(topic))
+        .filteredOn(record -> record.value().contains("REPARTITIONED"))
+        .hasSize(KafkaServer.PARTITION_COUNT)
+        .allMatch(record -> record.partition() == 0 || record.offset() == 0);
+  }
+
+  @Test
+  void failsAWriteToAPartitionThatNoLongerExists() throws Exception {
+    String topic = "recreated";
+    EventSink.Factory sinks =
+        KafkaSink.createFactory(topic, Map.of("bootstrap.servers", server.getAddress()));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", server.getAddress()));
+        EventSink sink = sinks.openSink()) {
+      admin.createTopics(List.of(new NewTopic(topic, 12, (short) 1))).all().get();
+      sink.writeResponses(createEvents());
+      admin.deleteTopics(List.of(topic)).all().get();
+      while (admin.listTopics().names().get().contains(topic)) {
+        Thread.sleep(10);
+      }
+
+      assertThatThrownBy(() -> sink.writeResponses(createEvents())).isInstanceOf(IOException.class);
+    }
+    try (EventSink sink = sinks.openSink()) {
+      sink.writeResponses(createEvents());
+    }
+    assertThat(readRecords(topic)).extracting(ConsumerRecord::key).contains("1", "20", "40");
+  }
+
+  private static EventSink.Factory createRefreshingFactory(String topic) {
+    return KafkaSink.createFactory(
+        topic, Map.of("bootstrap.servers", server.getAddress(), "metadata.max.age.ms", "100"));
+  }
+
+  private static List<ReadResponse> createEvents() {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    IntStream.rangeClosed(1, 40)
+        .forEach(key -> response.addEventsBuilder().setRootInstanceKey(key));
+    return List.of(response.build());
   }
 
   @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.history.index.IndexSink;
-import io.tierflow.history.search.IndexContract;
+import io.tierflow.history.search.IndexRecoveryContract;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.PostgresDatabase;
 import io.tierflow.history.stream.EventSink;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
-class PostgresIndexTest extends IndexContract {
+class PostgresIndexTest extends IndexRecoveryContract {
   private static PostgresServer server;
 
   @BeforeAll

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,14 @@ class TrackedSinkTest {
     writeResponse(createResponse(5, "0002a"));
     byte[] content = Files.readAllBytes(getFile());
     Files.write(getFile(), Arrays.copyOf(content, content.length - 1));
+
+    assertContent(5, "0001a");
+  }
+
+  @Test
+  void ignoresTheZerosThatAPowerLossLeaves() throws Exception {
+    writeResponse(createResponse(5, "0001a"));
+    Files.write(getFile(), new byte[40], StandardOpenOption.APPEND);
 
     assertContent(5, "0001a");
   }
