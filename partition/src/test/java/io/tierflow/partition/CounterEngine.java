@@ -56,6 +56,10 @@ record CounterEngine(EngineHost host) implements Engine {
     Response response =
         Response.newBuilder()
             .setCallId(request.getCallId())
+            .setStatus(
+                message.getName().equals("refuse")
+                    ? Response.Status.OVERLOADED
+                    : Response.Status.OK)
             .setKey(
                 switch (message.getName()) {
                   case "level" -> transaction.getFeatureLevel();

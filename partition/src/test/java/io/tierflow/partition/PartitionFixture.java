@@ -42,6 +42,7 @@ final class PartitionFixture implements Network, ReportSink {
   final PartitionHost host;
   final SimulatedProcess process;
   double handoffLossProbability;
+  int lastCredit;
 
   private final LoopContext context;
   private final Map<Integer, GroupReport> reports = new TreeMap<>();
@@ -164,6 +165,7 @@ final class PartitionFixture implements Network, ReportSink {
 
   @Override
   public void send(int nodeId, Envelope envelope) {
+    lastCredit = envelope.hasResponses() ? envelope.getResponses().getCredit() : lastCredit;
     envelope
         .getResponses()
         .getResponsesList()

@@ -245,8 +245,12 @@ public final class CommitPipeline {
         environment,
         leader,
         counters,
-        (nodeId, responseCount) ->
+        (nodeId, servedCount, refusedCount) ->
             creditGrants.grantCredit(
-                nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
+                nodeId,
+                servedCount,
+                queuedCommandCount.getAsInt() + refusedCount,
+                commitNanos,
+                nowNanos));
   }
 }

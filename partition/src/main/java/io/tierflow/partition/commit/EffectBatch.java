@@ -1,5 +1,7 @@
 package io.tierflow.partition.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.partition.host.PartitionEnvironment;
 import io.tierflow.protocol.CausalContext;
@@ -16,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 
 /** The effects that wait for one commit. */
@@ -26,10 +27,16 @@ public final class EffectBatch {
     final GatewayId gateway;
     final ResponseBatch.Builder batch = ResponseBatch.newBuilder();
     int sizeBytes;
+    int overloadRefusalCount;
 
     GatewayEffects(GatewayId gateway) {
       this.gateway = gateway;
     }
+  }
+
+  /** A call that is refused for an overload returns, so it counts as queued and not as served. */
+  public interface CreditSource {
+    int grantCredit(int gatewayNodeId, int servedCount, int refusedCount);
   }
 
   private record JobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {}
@@ -43,6 +50,9 @@ public final class EffectBatch {
 
   public void addResponse(GatewayId gateway, Response response) {
     reserveBytes(gateway, response.getSerializedSize()).addResponses(response);
+    if (response.getStatus() == Response.Status.OVERLOADED) {
+      requireNonNull(lastEffectsByGateway.findValue(gateway)).overloadRefusalCount++;
+    }
   }
 
   public void addUnknownCall(GatewayId gateway, long callId) {
@@ -82,12 +92,11 @@ public final class EffectBatch {
         && actions.isEmpty();
   }
 
-  /** {@code grantCredit} takes a gateway's node id and its number of responses. */
   public void releaseEffects(
       PartitionEnvironment environment,
       LeaderHint leader,
       PartitionCounters counters,
-      IntBinaryOperator grantCredit) {
+      CreditSource creditSource) {
     for (JobEventSource source : jobEventSources) {
       for (JobEvent event : source.events().get()) {
         reserveBytes(source.gateway(), event.getSerializedSize()).addJobEvents(event);
@@ -104,7 +113,10 @@ public final class EffectBatch {
           .setGatewayIncarnation(effects.gateway.incarnation())
           .setLeader(leader)
           .setCredit(
-              grantCredit.applyAsInt(effects.gateway.nodeId(), effects.batch.getResponsesCount()))
+              creditSource.grantCredit(
+                  effects.gateway.nodeId(),
+                  effects.batch.getResponsesCount() - effects.overloadRefusalCount,
+                  effects.overloadRefusalCount))
           .setPartitionTimeMillis(counters.timeMillis)
           .addAllTimeOffsets(counters.timeOffsets.ranges());
       environment
