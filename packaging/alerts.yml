@@ -5,12 +5,29 @@ groups:
     rules:
       - alert: TierflowPartitionWithoutEngine
         # Without any engine there is no tierflow_engine_slots series, but `up` exists for every target.
+        # The engines of a standby or a restore serve no slots, so there each partition must have one.
         expr: >-
           (sum by (job) (tierflow_engine_slots) or 0 * count by (job) (up{job=~"tierflow.*"})) < 16384
+          unless on (job) (
+            max by (job) (tierflow_restoring) == 1
+            and count by (job) (count by (job, partition) (tierflow_engine_slots))
+            >= count by (job) (count by (job, partition) (tierflow_deployment_lag)))
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Engines serve only {{ $value }} of the 16384 slots. Run 'tierflow status'"
+      - alert: TierflowLeaseMissing
+        expr: sum by (job) (tierflow_lease_missing) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes have no lease from the log archive's store, and refuse calls. Run 'tierflow status'"
+      - alert: TierflowClusterFenced
+        expr: max by (job) (tierflow_fenced) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A standby's promotion has fenced this cluster for good. Move its clients, and stop it
       - alert: TierflowNotScraped
         expr: absent(up{job=~"tierflow.*"})
         for: 30s

@@ -1,4 +1,4 @@
-# The first record after a gap does not show the primary's lease (open)
+# The first record after a gap does not show the primary's lease
 
 **Found by** seed 7 of `RandomArchiveTest` at `b87142228`.
 
@@ -7,6 +7,6 @@
 **Cause.** `CutUpload.readStorePosition` starts a chain with the store's slot directory, but without its header. If no entry lies between that position and the cut, the record has an empty header, and so `requires_lease` is false.
 The standby takes that flag from the newest record. The flags were printed in a replay; the rest was read.
 
-**Fix.** Not tried. Reading the header from the same snapshot should do, but it can be later than the cut, and it also carries `is_sealed`, on which a promotion relies.
+**Fix.** The position takes `requires_lease` from the header in the same snapshot, and nothing else: that header can be later than the cut, and a promotion relies on `is_sealed`.
 
-**Test.** None but the seed, whose meaning changes with every commit.
+**Test.** `LeaseTest.firstRecordAfterAGapStatesTheLease`.

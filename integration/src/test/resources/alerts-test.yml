@@ -44,6 +44,23 @@ tests:
         eval_time: 30s
         exp_samples: [{labels: '{alertname="TierflowPartitionWithoutEngine", job="tierflow-b"}', value: 1}]
 
+  - name: a standby needs an engine for each partition, and no slots
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tierflow-a"}', values: 1+0x4}
+      - {series: 'tierflow_restoring{job="tierflow-a"}', values: 1+0x4}
+      - {series: 'tierflow_deployment_lag{job="tierflow-a", partition="1"}', values: 0+0x4}
+      - {series: 'tierflow_engine_slots{job="tierflow-a", partition="1"}', values: 0+0x4}
+      - {series: 'up{job="tierflow-b"}', values: 1+0x4}
+      - {series: 'tierflow_restoring{job="tierflow-b"}', values: 1+0x4}
+      - {series: 'tierflow_deployment_lag{job="tierflow-b", partition="1"}', values: 0+0x4}
+      - {series: 'tierflow_deployment_lag{job="tierflow-b", partition="2"}', values: 0+0x4}
+      - {series: 'tierflow_engine_slots{job="tierflow-b", partition="1"}', values: 0+0x4}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples: [{labels: '{alertname="TierflowPartitionWithoutEngine", job="tierflow-b"}', value: 1}]
+
   - name: no target
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -75,6 +92,8 @@ tests:
       - {series: 'tierflow_archive_interval_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_standby_state_timestamp_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_backup_failed{job="tierflow"}', values: 1+0x40}
+      - {series: 'tierflow_lease_missing{job="tierflow"}', values: 1+0x40}
+      - {series: 'tierflow_fenced{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_index_complete_timestamp_seconds{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
@@ -82,4 +101,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 22}]
+        exp_samples: [{labels: '{}', value: 24}]

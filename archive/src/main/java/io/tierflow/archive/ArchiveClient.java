@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls one store on behalf of an event loop, to which it is confined. No failure of the store
@@ -36,7 +38,7 @@ public final class ArchiveClient {
   private final EventLoop loop;
   private final Executor pool;
   private final Supplier<BackupRepository> repositories;
-  private final Map<Call<?>, String> failureByCall = new LinkedHashMap<>();
+  private final Map<Call<?>, Exception> failureByCall = new LinkedHashMap<>();
   private final Map<Call<?>, Long> startNanosByCall = new HashMap<>();
   private volatile boolean isClosed;
 
@@ -61,6 +63,45 @@ public final class ArchiveClient {
   }
 
   public <T> void callOnce(Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
+    submitCall(call, onSuccess, failure -> onFailure.accept(describeFailure(failure)));
+  }
+
+  /** {@link #getFailure} tells why it takes long. */
+  public <T> void callUntilSuccess(Call<T> call, Consumer<T> onSuccess) {
+    repeatCall(call, onSuccess, null);
+  }
+
+  /** Repeats {@code call} through outages, but passes a permanent failure to {@code onFailure}. */
+  public <T> void callUntilAnswered(
+      Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
+    repeatCall(call, onSuccess, onFailure);
+  }
+
+  private <T> void repeatCall(
+      Call<T> call, Consumer<T> onSuccess, @Nullable Consumer<String> onPermanentFailure) {
+    submitCall(
+        call,
+        result -> {
+          failureByCall.remove(call);
+          onSuccess.accept(result);
+        },
+        failure -> {
+          if (onPermanentFailure != null && isPermanent(failure)) {
+            failureByCall.remove(call);
+            onPermanentFailure.accept(describeFailure(failure));
+          } else {
+            failureByCall.put(call, failure);
+            runLater(RETRY_DELAY_NANOS, () -> repeatCall(call, onSuccess, onPermanentFailure));
+          }
+        });
+  }
+
+  /** An invalid file, or a location that this node's environment cannot open. */
+  private static boolean isPermanent(Exception failure) {
+    return failure instanceof InvalidBackupException || failure instanceof IllegalArgumentException;
+  }
+
+  private <T> void submitCall(Call<T> call, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     startNanosByCall.put(call, loop.getMonotonicNanos());
     pool.execute(() -> {
       if (!isClosed) {
@@ -73,20 +114,6 @@ public final class ArchiveClient {
     });
   }
 
-  /** {@link #getFailure} tells why it takes long. */
-  public <T> void callUntilSuccess(Call<T> call, Consumer<T> onSuccess) {
-    callOnce(
-        call,
-        result -> {
-          failureByCall.remove(call);
-          onSuccess.accept(result);
-        },
-        failure -> {
-          failureByCall.put(call, failure);
-          runLater(RETRY_DELAY_NANOS, () -> callUntilSuccess(call, onSuccess));
-        });
-  }
-
   public void runLater(long delayNanos, Runnable task) {
     loop.schedule(delayNanos, () -> runUnlessClosed(task));
   }
@@ -97,12 +124,20 @@ public final class ArchiveClient {
     boolean isSlow = startNanosByCall.values().stream().anyMatch(nanos -> nanos < slowNanos);
     return isSlow && failureByCall.isEmpty()
         ? "the store has not answered for %d s".formatted(SLOW_CALL_SECONDS)
-        : getRetriedFailure();
+        : findFailure(_ -> true);
   }
 
-  /** Returns why a call is being repeated, or the empty string. */
-  public String getRetriedFailure() {
-    return failureByCall.values().stream().findFirst().orElse("");
+  /** Returns why a call is being repeated although the store answers, or the empty string. */
+  public String getPermanentFailure() {
+    return findFailure(ArchiveClient::isPermanent);
+  }
+
+  private String findFailure(Predicate<Exception> condition) {
+    return failureByCall.values().stream()
+        .filter(condition)
+        .findFirst()
+        .map(ArchiveClient::describeFailure)
+        .orElse("");
   }
 
   public boolean isClosed() {
@@ -113,12 +148,12 @@ public final class ArchiveClient {
     isClosed = true;
   }
 
-  private <T> Runnable runCall(Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
+  private <T> Runnable runCall(Call<T> call, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     try {
       T result = call.run(repositories.get());
       return () -> onSuccess.accept(result);
     } catch (IOException | RuntimeException failure) {
-      return () -> onFailure.accept(describeFailure(failure));
+      return () -> onFailure.accept(failure);
     }
   }
 

@@ -2,14 +2,19 @@ package io.tierflow.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.Parser;
 import io.tierflow.archive.schema.ArchiveFence;
 import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.BackupRequest;
+import io.tierflow.archive.schema.PrimaryHeartbeat;
 import io.tierflow.archive.store.ObjectStore;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -22,18 +27,26 @@ import org.jspecify.annotations.Nullable;
  * block.
  */
 public final class ArchiveFiles extends DataFiles {
+  private static final int MAX_MARKER_BYTES = 64;
+
+  private final BackupRepository repository;
   private final long clusterId;
   private final String recordDirectory;
   private final String markerName;
   private final String fenceName;
+  private final String heartbeatName;
+  private final String backupRequestName;
 
-  ArchiveFiles(ObjectStore store, long clusterId) {
+  ArchiveFiles(ObjectStore store, BackupRepository repository, long clusterId) {
     String directory = "archives/" + HexFormat.of().toHexDigits(clusterId);
     super(store, directory + "/log");
+    this.repository = repository;
     this.clusterId = clusterId;
     recordDirectory = directory + "/records";
     markerName = directory + "/marker";
     fenceName = directory + "/fence";
+    heartbeatName = directory + "/heartbeat";
+    backupRequestName = directory + "/backup-request";
   }
 
   /** An object is deleted with the record whose {@code sequence} its name has. */
@@ -50,18 +63,52 @@ public final class ArchiveFiles extends DataFiles {
     return startSequence + 1 < firstSequence;
   }
 
-  /** Precedes all other writes, and may be repeated. */
-  public void writeMarker() throws IOException {
+  /**
+   * Precedes all other writes, and may be repeated. Returns the store's id. A new marker gets it
+   * from {@code salt}, and has the id 0 if that is 0.
+   */
+  public long createMarker(long salt) throws IOException {
     store.createRoot();
-    store.createObject(markerName, HexFormat.of().toHexDigits(clusterId).getBytes(UTF_8));
+    store.createObject(markerName, encodeMarker(salt));
+    return readStoreId();
   }
 
-  /** An empty mount point has no fence either, and takes writes. */
-  public void requireMarker() throws IOException {
-    if (store.readObject(markerName, 1) == null) {
+  /**
+   * An empty mount point has no fence either, and takes writes. So a location counts as the
+   * archive's store only while it has the marker for which {@link #createMarker} returned {@code
+   * storeId}.
+   */
+  public void requireMarker(long storeId) throws IOException {
+    if (readStoreId() != storeId) {
+      throw new InvalidBackupException(
+          store.getLocation(markerName),
+          "is damaged, or of another store. All nodes must share the location");
+    }
+  }
+
+  private long readStoreId() throws IOException {
+    byte[] marker = store.readObject(markerName, MAX_MARKER_BYTES);
+    if (marker == null) {
       throw new InvalidBackupException(
           store.getLocation(markerName), "is missing. All nodes must share the location");
     }
+    return Arrays.equals(marker, encodeMarker(0))
+        ? 0
+        : computeDigest(marker).asReadOnlyByteBuffer().getLong();
+  }
+
+  private byte[] encodeMarker(long salt) {
+    HexFormat hex = HexFormat.of();
+    return (hex.toHexDigits(clusterId) + (salt == 0 ? "" : "-" + hex.toHexDigits(salt)))
+        .getBytes(UTF_8);
+  }
+
+  /** Whether the store lists all objects of {@code record}. It reads none of them. */
+  public boolean hasObjects(ArchiveRecord record) throws IOException {
+    return findMissingObject(
+            getDataName(formatSequence(record.getSequence())),
+            Manifests.listObjects(record.getCut()))
+        .isEmpty();
   }
 
   /** Returns false if another record has the sequence. */
@@ -72,7 +119,8 @@ public final class ArchiveFiles extends DataFiles {
 
   /**
    * Stores {@code record} as the start of a chain, at the first free sequence from {@code
-   * minSequence} on.
+   * minSequence} on. After another writer's record it states no lease, since that one may have
+   * withdrawn it.
    */
   public ArchiveRecord createFirstRecord(ArchiveRecord.Builder record, long minSequence)
       throws IOException {
@@ -80,14 +128,21 @@ public final class ArchiveFiles extends DataFiles {
       if (createRecord(record.setSequence(sequence).setStartSequence(sequence).build())) {
         return record.build();
       }
+      record.clearRequiresLease();
     }
+  }
+
+  /** Ends the chain by a record that states no lease. May be repeated. */
+  public void createEndRecord() throws IOException {
+    ArchiveRecord.Builder end = ArchiveRecord.newBuilder();
+    end.getCutBuilder().setClusterId(clusterId);
+    createFirstRecord(end, findLastSequence() + 1);
   }
 
   /**
    * Returns the last of the consecutive records from {@code sequence} on, unless one is invalid.
    */
   public Optional<ArchiveRecord> findNewestRecord(long sequence) throws IOException {
-    requireMarker();
     try {
       ArchiveRecord newest = readRecord(sequence);
       for (ArchiveRecord next = newest; next != null; next = findRecord(next.getSequence() + 1)) {
@@ -108,6 +163,15 @@ public final class ArchiveFiles extends DataFiles {
           store.getLocation(name), "belongs to another archive or position");
     }
     return record;
+  }
+
+  /** Like {@link #findRecord}, and also null if the record is invalid. */
+  public @Nullable ArchiveRecord findValidRecord(long sequence) throws IOException {
+    try {
+      return findRecord(sequence);
+    } catch (InvalidBackupException problem) {
+      return null;
+    }
   }
 
   public ArchiveRecord readRecord(long sequence) throws IOException {
@@ -146,8 +210,15 @@ public final class ArchiveFiles extends DataFiles {
   public @Nullable ArchiveRecord findLastRecord(
       BackupManifest base, long maxCutMillis, List<Long> sequences) throws IOException {
     long firstSequence = base.getArchiveSequence();
-    if (sequences.isEmpty() || sequences.getFirst() > firstSequence) {
+    if (firstSequence == 0 || (sequences.isEmpty() && store.findSizeBytes(markerName).isEmpty())) {
       return null;
+    }
+    if (sequences.isEmpty() || sequences.getFirst() > firstSequence) {
+      if (!sequences.isEmpty() && repository.isExpiryBoundary(base, sequences.getFirst())) {
+        return null;
+      }
+      throw new InvalidBackupException(
+          store.getLocation(getRecordName(firstSequence)), "is missing");
     }
     ArchiveRecord last = null;
     // An invalid record matters only if it may be part of the point.
@@ -203,7 +274,10 @@ public final class ArchiveFiles extends DataFiles {
 
   /** Returns false if another cluster has fenced this archive's. */
   public boolean createFence(long successorId) throws IOException {
-    requireMarker();
+    // Either shows that the location is no empty mount point.
+    if (store.findSizeBytes(markerName).isEmpty() && findLastSequence() == 0) {
+      readStoreId();
+    }
     ArchiveFence fence = ArchiveFence.newBuilder().setSuccessorClusterId(successorId).build();
     return store.createObject(
         fenceName, ManifestFormat.encodeMessage(store.getLocation(fenceName), fence));
@@ -213,6 +287,49 @@ public final class ArchiveFiles extends DataFiles {
   public long findSuccessorId() throws IOException {
     ArchiveFence fence = findMessage(fenceName, ArchiveFence.parser());
     return fence == null ? 0 : fence.getSuccessorClusterId();
+  }
+
+  /** Like {@link #findSuccessorId}, but only the store {@code storeId} can answer 0. */
+  public long readSuccessorId(long storeId) throws IOException {
+    // A mount can come or go between two calls.
+    requireMarker(storeId);
+    long successorId = findSuccessorId();
+    requireMarker(storeId);
+    return successorId;
+  }
+
+  public void writeHeartbeat(PrimaryHeartbeat heartbeat) throws IOException {
+    writeMessage(heartbeatName, heartbeat);
+  }
+
+  /** Returns the default instance if there is no valid one. */
+  public PrimaryHeartbeat readHeartbeat() throws IOException {
+    return Objects.requireNonNullElse(
+        findValidMessage(heartbeatName, PrimaryHeartbeat.parser()),
+        PrimaryHeartbeat.getDefaultInstance());
+  }
+
+  /** Asks the fenced primary for a backup whose id has more than {@code unusableCheckpoint}. */
+  public void requestBackup(long unusableCheckpoint) throws IOException {
+    writeMessage(
+        backupRequestName,
+        BackupRequest.newBuilder().setUnusableCheckpoint(unusableCheckpoint).build());
+  }
+
+  /** Whether a standby has asked for a backup, and none has completed since. */
+  public boolean isBackupRequested() throws IOException {
+    BackupRequest request = findValidMessage(backupRequestName, BackupRequest.parser());
+    return request != null
+        && repository.listNewestFirst(clusterId).stream()
+            .allMatch(id -> id.checkpoint() <= request.getUnusableCheckpoint());
+  }
+
+  private <T> @Nullable T findValidMessage(String name, Parser<T> parser) throws IOException {
+    try {
+      return findMessage(name, parser);
+    } catch (InvalidBackupException problem) {
+      return null;
+    }
   }
 
   private String getRecordName(long sequence) {

@@ -1,16 +1,21 @@
 package io.tierflow.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tierflow.protocol.schema.BackupSchedule;
+import io.tierflow.protocol.schema.BackupState;
+import io.tierflow.protocol.schema.FormerArchive;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The right of one node to serve. Each read that finds no fence in the archive extends it from the
  * start of that read, so it ends before a standby has waited after its fence. It depends on no
- * leadership, so a failover needs no read. Confined to its event loop, except for {@link #isValid}.
+ * leadership, so a failover needs no read. It needs each store at which a standby may rely on it.
+ * Confined to its event loop, except for {@link #isValid}.
  */
 public final class ArchiveLease {
   public static final long DURATION_MILLIS = 30_000;
@@ -28,14 +33,56 @@ public final class ArchiveLease {
 
   private final EventLoop loop;
   private final ArchiveAccess archives;
-  private @Nullable ArchiveClient archive;
-  private String location = "";
-  private int pendingReadCount;
+  private final Map<Store, Renewal> renewalByStore = new LinkedHashMap<>();
 
-  /** Uptimes, which include suspensions. */
+  /** An uptime, which includes suspensions. It stays when the last store is no longer needed. */
   private volatile long endMillis = Long.MIN_VALUE;
 
-  private long renewalMillis;
+  private record Store(String location, long storeId) {}
+
+  /** The lease at one store. */
+  private final class Renewal {
+    final ArchiveClient client;
+    final long clusterId;
+    final long storeId;
+    boolean isRequired;
+    int pendingReadCount;
+    long storeEndMillis = Long.MIN_VALUE;
+    long nextReadMillis = Long.MIN_VALUE;
+
+    Renewal(Store store, long clusterId) {
+      this.clusterId = clusterId;
+      storeId = store.storeId();
+      client = archives.openClient(loop, store.location(), ArchiveAccess.Purpose.FENCING);
+    }
+
+    void renewPeriodically() {
+      if (pendingReadCount < MAX_PENDING_READ_COUNT && getUptimeMillis() >= nextReadMillis) {
+        readFence();
+      }
+      client.runLater(MILLISECONDS.toNanos(RETRY_DELAY_MILLIS), this::renewPeriodically);
+    }
+
+    void readFence() {
+      long startMillis = getUptimeMillis();
+      nextReadMillis = startMillis + RENEWAL_INTERVAL_MILLIS;
+      pendingReadCount++;
+      client.callOnce(
+          repository -> repository.getArchive(clusterId).readSuccessorId(storeId) == 0,
+          isRenewed -> {
+            pendingReadCount--;
+            storeEndMillis =
+                isRenewed
+                    ? Math.max(storeEndMillis, startMillis + DURATION_MILLIS)
+                    : Long.MIN_VALUE;
+            updateEnd();
+          },
+          _ -> {
+            pendingReadCount--;
+            nextReadMillis = Long.MIN_VALUE;
+          });
+    }
+  }
 
   public ArchiveLease(EventLoop loop, ArchiveAccess archives) {
     this.loop = loop;
@@ -48,52 +95,46 @@ public final class ArchiveLease {
   }
 
   public void onMetadata(Metadata metadata) {
-    BackupSchedule schedule = metadata.getBackups().getSchedule();
-    String current =
-        schedule.getArchive().getUsesLease() ? schedule.getSettings().getLocation() : "";
-    if (current.equals(location)) {
-      return;
+    BackupState backups = metadata.getBackups();
+    Map<Store, Boolean> isRequiredByStore = new LinkedHashMap<>();
+    if (backups.getSchedule().getArchive().getUsesLease()) {
+      isRequiredByStore.put(
+          new Store(
+              backups.getSchedule().getSettings().getLocation(), backups.getArchive().getStoreId()),
+          backups.getArchive().getRequiresLease());
     }
-    if (archive != null) {
-      archive.close();
+    for (FormerArchive former : backups.getFormerArchivesList()) {
+      if (former.getRequiresLease()) {
+        isRequiredByStore.put(new Store(former.getLocation(), former.getStoreId()), true);
+      }
     }
-    location = current;
-    archive = current.isEmpty() ? null : archives.openClient(loop, current);
-    pendingReadCount = 0;
-    renewalMillis = Long.MIN_VALUE;
-    if (archive != null) {
-      renewPeriodically(archive, metadata.getClusterId());
+    for (Store store : List.copyOf(renewalByStore.keySet())) {
+      if (!isRequiredByStore.containsKey(store)) {
+        requireNonNull(renewalByStore.remove(store)).client.close();
+      }
     }
+    isRequiredByStore.forEach((store, isRequired) ->
+        renewalByStore.computeIfAbsent(store, _ -> startRenewal(store, metadata.getClusterId()))
+                .isRequired =
+            isRequired);
+    updateEnd();
   }
 
-  private void renewPeriodically(ArchiveClient client, long clusterId) {
-    if (pendingReadCount < MAX_PENDING_READ_COUNT && getUptimeMillis() >= renewalMillis) {
-      readFence(client, clusterId);
-    }
-    client.runLater(
-        MILLISECONDS.toNanos(RETRY_DELAY_MILLIS), () -> renewPeriodically(client, clusterId));
+  private Renewal startRenewal(Store store, long clusterId) {
+    Renewal renewal = new Renewal(store, clusterId);
+    renewal.renewPeriodically();
+    return renewal;
   }
 
-  private void readFence(ArchiveClient client, long clusterId) {
-    long startMillis = getUptimeMillis();
-    renewalMillis = startMillis + RENEWAL_INTERVAL_MILLIS;
-    pendingReadCount++;
-    client.callOnce(
-        repository -> {
-          ArchiveFiles files = repository.getArchive(clusterId);
-          long successorId = files.findSuccessorId();
-          files.requireMarker();
-          return successorId == 0;
-        },
-        isRenewed -> {
-          pendingReadCount--;
-          endMillis =
-              isRenewed ? Math.max(endMillis, startMillis + DURATION_MILLIS) : Long.MIN_VALUE;
-        },
-        _ -> {
-          pendingReadCount--;
-          renewalMillis = Long.MIN_VALUE;
-        });
+  /** A store that is not required yet counts only alone, so that the lease is ready in time. */
+  private void updateEnd() {
+    boolean isAnyRequired =
+        renewalByStore.values().stream().anyMatch(renewal -> renewal.isRequired);
+    renewalByStore.values().stream()
+        .filter(renewal -> renewal.isRequired || !isAnyRequired)
+        .mapToLong(renewal -> renewal.storeEndMillis)
+        .min()
+        .ifPresent(millis -> endMillis = millis);
   }
 
   private long getUptimeMillis() {

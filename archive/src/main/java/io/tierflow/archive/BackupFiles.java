@@ -6,8 +6,10 @@ import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.store.ObjectStore;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one backup. It exists once its manifest does, which is written last and never
@@ -46,8 +48,7 @@ public final class BackupFiles extends DataFiles {
   }
 
   public void writePart(PartitionBackup part) throws IOException {
-    String name = getPartName(part.getPartitionId(), part.getCheckpoint());
-    store.putObject(name, ManifestFormat.encodeMessage(store.getLocation(name), part));
+    writeMessage(getPartName(part.getPartitionId(), part.getCheckpoint()), part);
   }
 
   public PartitionBackup readPart(int partitionId, long checkpoint) throws IOException {
@@ -58,11 +59,53 @@ public final class BackupFiles extends DataFiles {
   public void commitManifest(BackupManifest manifest) throws IOException {
     String location = store.getLocation(manifestName);
     ManifestFormat.checkManifest(location, manifest);
+    requireObjects(manifest);
     store.createObject(manifestName, ManifestFormat.encodeMessage(location, manifest));
+  }
+
+  /**
+   * Follows {@link #commitManifest}, and returns the stored manifest. If a deletion of the
+   * unfinished backup has overtaken that write, it deletes the manifest again and throws.
+   */
+  public BackupManifest confirmManifest() throws IOException {
+    BackupManifest manifest = readManifest();
+    try {
+      requireObjects(manifest);
+    } catch (InvalidBackupException problem) {
+      deleteManifest();
+      throw problem;
+    }
+    return manifest;
+  }
+
+  /** Whether the manifest is valid, and the store lists all its objects. It reads none of them. */
+  boolean isComplete() throws IOException {
+    try {
+      requireObjects(readManifest());
+      return true;
+    } catch (InvalidBackupException problem) {
+      return false;
+    }
+  }
+
+  private void requireObjects(BackupManifest manifest) throws IOException {
+    Optional<String> name = findMissingObject(dataDirectory, Manifests.listObjects(manifest));
+    if (name.isPresent()) {
+      throw new InvalidBackupException(store.getLocation(name.get()), "is missing");
+    }
   }
 
   public boolean hasManifest() throws IOException {
     return store.findSizeBytes(manifestName).isPresent();
+  }
+
+  /** Returns null if the manifest is missing or invalid. */
+  public @Nullable BackupManifest findValidManifest() throws IOException {
+    try {
+      return readManifest();
+    } catch (InvalidBackupException problem) {
+      return null;
+    }
   }
 
   public BackupManifest readManifest() throws IOException {
@@ -77,21 +120,36 @@ public final class BackupFiles extends DataFiles {
 
   /** Ends the existence of the backup. {@link #deleteUnlistedObjects} then frees its space. */
   public void deleteManifest() throws IOException {
-    writeMarker();
+    if (!hasManifest()) {
+      return;
+    }
+    try {
+      writeMarker();
+    } catch (IOException failure) {
+      // A full store takes no marker, so the manifest must stay while the backup has objects.
+      store.deleteDirectory(dataDirectory);
+    }
     store.deleteObject(manifestName);
   }
 
   /** Requires that the backup has ended. Deletes what its manifest, if any, does not list. */
   public void deleteUnlistedObjects() throws IOException {
     if (hasManifest()) {
+      BackupManifest manifest = findValidManifest();
+      if (manifest == null) {
+        // A copy of the manifest may repair the backup, and other cleanups must not wait for that.
+        return;
+      }
       Set<String> names = new TreeSet<>(store.listObjects(dataDirectory));
-      Manifests.listObjects(readManifest())
+      Manifests.listObjects(manifest)
           .forEach(object -> names.remove(getDataName(object.getName())));
       for (String name : names) {
         store.deleteObject(name);
       }
     } else {
       store.deleteDirectory(dataDirectory);
+      // A slow write may have created it meanwhile. A later one ends in confirmManifest.
+      store.deleteObject(manifestName);
     }
     store.deleteObject(markerName);
   }

@@ -36,6 +36,11 @@ public record BackupId(String startTime, long clusterId, long checkpoint) {
         : Optional.empty();
   }
 
+  /** Returns the start time, rounded down to a second. */
+  long getStartMillis() {
+    return TIME_FORMAT.parse(startTime, Instant::from).toEpochMilli();
+  }
+
   /** Whether the same cluster began this backup before {@code other}. */
   boolean precedes(BackupId other) {
     return clusterId == other.clusterId && checkpoint < other.checkpoint;

@@ -6,19 +6,14 @@ import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.archive.store.ObjectStore;
 import io.tierflow.protocol.schema.Restore;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The backups in one store, which several clusters may share. All methods block. */
 public final class BackupRepository {
-  private static final Comparator<BackupId> CHECKPOINT_ORDER =
+  static final Comparator<BackupId> CHECKPOINT_ORDER =
       Comparator.comparingLong(BackupId::checkpoint);
 
   private final ObjectStore store;
@@ -53,7 +48,7 @@ public final class BackupRepository {
   }
 
   public ArchiveFiles getArchive(long clusterId) {
-    return new ArchiveFiles(store, clusterId);
+    return new ArchiveFiles(store, this, clusterId);
   }
 
   /**
@@ -64,26 +59,22 @@ public final class BackupRepository {
     if (!backupId.isEmpty() && maxCutMillis == 0) {
       return new RestorePoint(getBackup(backupId).readManifest(), null);
     }
-    long limitMillis = maxCutMillis == 0 ? Long.MAX_VALUE : maxCutMillis;
-    long oldestMillis = Long.MAX_VALUE;
-    for (BackupId id : backupId.isEmpty() ? listLineage() : List.of(getBackup(backupId).getId())) {
-      BackupManifest base = getBackup(id).readManifest();
-      if (base.getCutMillis() <= limitMillis) {
-        return new RestorePoint(base, getArchive(id.clusterId()).findLastRecord(base, limitMillis));
-      }
-      oldestMillis = Math.min(oldestMillis, base.getCutMillis());
-    }
-    throw new InvalidBackupException(
-        store.getLocation(BackupFiles.MANIFEST_DIRECTORY),
-        "has no point up to %s; the oldest is %s"
-            .formatted(Instant.ofEpochMilli(limitMillis), Instant.ofEpochMilli(oldestMillis)));
+    PointSelector selector = createSelector(maxCutMillis == 0 ? Long.MAX_VALUE : maxCutMillis);
+    return backupId.isEmpty()
+        ? selector.selectNewestPoint()
+        : selector.selectPointOf(getBackup(backupId).getId());
+  }
+
+  private PointSelector createSelector(long limitMillis) {
+    return new PointSelector(this, store.getLocation(BackupFiles.MANIFEST_DIRECTORY), limitMillis);
   }
 
   /**
    * Returns the point from which a standby follows the archive of {@code backupId}, or the newest.
    */
   public RestorePoint selectStandbyPoint(String backupId) throws IOException {
-    BackupId id = backupId.isEmpty() ? listLineage().getFirst() : getBackup(backupId).getId();
+    BackupId id =
+        getBackup(backupId.isEmpty() ? selectPoint("", 0).base().getId() : backupId).getId();
     BackupManifest base =
         backupId.isEmpty() ? findNewestBase(id.clusterId()) : getBackup(id).readManifest();
     if (base == null || base.getArchiveSequence() == 0) {
@@ -128,25 +119,39 @@ public final class BackupRepository {
     return objects.reversed();
   }
 
-  /** Returns the newest backup of {@code clusterId} that its archive continues, or null. */
+  /** Returns the newest valid backup of {@code clusterId} that its archive continues, or null. */
   public @Nullable BackupManifest findNewestBase(long clusterId) throws IOException {
     for (BackupId id : listNewestFirst(clusterId)) {
-      BackupManifest manifest = getBackup(id).readManifest();
-      if (manifest.getArchiveSequence() != 0) {
+      BackupManifest manifest = getBackup(id).findValidManifest();
+      if (manifest != null && manifest.getArchiveSequence() != 0) {
         return manifest;
       }
     }
     return null;
   }
 
-  /** Returns the first record that the points from {@code minCutMillis} on need, or 0 for all. */
+  /** Returns the time of the newest point of {@code clusterId}, or 0 if none can be selected. */
+  public long findRestorableMillis(long clusterId) throws IOException {
+    try {
+      RestorePoint point =
+          createSelector(Long.MAX_VALUE).findNewestPoint(listNewestFirst(clusterId));
+      return point == null ? 0 : point.getCut().getCutMillis();
+    } catch (InvalidBackupException problem) {
+      return 0;
+    }
+  }
+
+  /**
+   * Returns the first record that the points from {@code minCutMillis} on need, or 0 for all. Only
+   * a complete backup replaces the log before it.
+   */
   public long findFirstRequiredSequence(long clusterId, long minCutMillis) throws IOException {
     long sequence = 0;
     for (BackupId id : listNewestFirst(clusterId)) {
-      BackupManifest manifest = getBackup(id).readManifest();
-      if (manifest.getArchiveSequence() != 0) {
+      BackupManifest manifest = getBackup(id).findValidManifest();
+      if (manifest != null && manifest.getArchiveSequence() != 0) {
         sequence = manifest.getArchiveSequence();
-        if (manifest.getCutMillis() <= minCutMillis) {
+        if (manifest.getCutMillis() <= minCutMillis && getBackup(id).isComplete()) {
           break;
         }
       }
@@ -154,7 +159,26 @@ public final class BackupRepository {
     return sequence;
   }
 
-  private List<BackupId> listNewestFirst(long clusterId) throws IOException {
+  /**
+   * Whether an expiry of the log of {@code base} explains that the records begin at {@code
+   * firstSequence}. It ends at the first record of a later backup, or one before if that was the
+   * last.
+   */
+  boolean isExpiryBoundary(BackupManifest base, long firstSequence) throws IOException {
+    for (BackupId id : listNewestFirst(base.getClusterId())) {
+      BackupManifest later =
+          id.checkpoint() > base.getCheckpoint() ? getBackup(id).findValidManifest() : null;
+      if (later != null
+          && (later.getArchiveSequence() == firstSequence
+              || later.getArchiveSequence() == firstSequence + 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the completed backups of {@code clusterId}. */
+  public List<BackupId> listNewestFirst(long clusterId) throws IOException {
     return listBackups().stream()
         .filter(id -> id.clusterId() == clusterId)
         .sorted(CHECKPOINT_ORDER.reversed())
@@ -162,52 +186,22 @@ public final class BackupRepository {
   }
 
   /**
-   * Returns the backups, the newest first. There is no such order among unrelated clusters. A
-   * fenced cluster may still write backups, which do not count once its successor has one.
+   * Leaves {@code keepCount} complete backups of the cluster of {@code newest}, from that one back.
+   * One that lacks a file replaces no other.
    */
-  private List<BackupId> listLineage() throws IOException {
-    String location = store.getLocation(BackupFiles.MANIFEST_DIRECTORY);
-    List<BackupId> ids = listBackups();
-    if (ids.isEmpty()) {
-      throw new InvalidBackupException(location, "has no manifest of a completed backup");
-    }
-    Map<Long, List<BackupId>> idsByCluster = new LinkedHashMap<>();
-    for (BackupId id : ids) {
-      idsByCluster.computeIfAbsent(id.clusterId(), _ -> new ArrayList<>()).add(id);
-    }
-    Set<Long> originIds = new HashSet<>();
-    List<List<BackupId>> histories = new ArrayList<>();
-    for (Map.Entry<Long, List<BackupId>> entry : idsByCluster.entrySet()) {
-      List<BackupId> history = new ArrayList<>(entry.getValue());
-      history.sort(CHECKPOINT_ORDER.reversed());
-      originIds.add(getBackup(history.getFirst()).readManifest().getOriginClusterId());
-      List<BackupId> successorIds = idsByCluster.get(getArchive(entry.getKey()).findSuccessorId());
-      if (successorIds != null) {
-        history.removeIf(id -> id.startTime().compareTo(successorIds.getFirst().startTime()) >= 0);
-      }
-      histories.add(history);
-    }
-    histories.removeIf(List::isEmpty);
-    histories.sort(Comparator.comparing(history -> history.getFirst().toString()));
-    if (originIds.size() > 1) {
-      throw new InvalidBackupException(
-          location,
-          "has backups of unrelated clusters. Choose one with --backup, such as one of "
-              + histories.stream().map(List::getFirst).toList());
-    }
-    return histories.reversed().stream().flatMap(List::stream).toList();
-  }
-
-  /** Leaves {@code keepCount} backups of the cluster of {@code newest}, which counts as one. */
   public void expireBackups(BackupId newest, int keepCount) throws IOException {
-    List<BackupId> expiredIds =
-        listBackups().stream()
-            .filter(id -> id.precedes(newest))
-            .sorted(CHECKPOINT_ORDER.reversed())
-            .skip(keepCount - 1L)
-            .toList();
-    for (BackupId id : expiredIds) {
-      getBackup(id).deleteManifest();
+    List<BackupId> ids =
+        listNewestFirst(newest.clusterId()).stream().filter(id -> !newest.precedes(id)).toList();
+    if (ids.size() <= keepCount) {
+      return;
+    }
+    int keptCount = 0;
+    for (BackupId id : ids) {
+      if (keptCount == keepCount) {
+        getBackup(id).deleteManifest();
+      } else if (getBackup(id).isComplete()) {
+        keptCount++;
+      }
     }
   }
 

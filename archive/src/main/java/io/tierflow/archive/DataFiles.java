@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.Deployment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,22 @@ public abstract sealed class DataFiles permits ArchiveFiles, BackupFiles {
     return bytes;
   }
 
+  /**
+   * Returns the full name of one of {@code objects} that the listing of {@code directory} lacks.
+   */
+  Optional<String> findMissingObject(String directory, List<StoredObject> objects)
+      throws IOException {
+    Set<String> names = objects.isEmpty() ? Set.of() : Set.copyOf(store.listObjects(directory));
+    return objects.stream()
+        .map(object -> getDataName(object.getName()))
+        .filter(name -> !names.contains(name))
+        .findFirst();
+  }
+
+  void writeMessage(String name, Message message) throws IOException {
+    store.putObject(name, ManifestFormat.encodeMessage(store.getLocation(name), message));
+  }
+
   <T> T readMessage(String name, Parser<T> parser) throws IOException {
     return ManifestFormat.decodeMessage(
         store.getLocation(name), readBytes(name, ManifestFormat.MAX_BYTES), parser);
@@ -126,7 +143,7 @@ public abstract sealed class DataFiles permits ArchiveFiles, BackupFiles {
     return dataDirectory + "/" + name;
   }
 
-  private static ByteString computeDigest(byte[] bytes) {
+  static ByteString computeDigest(byte[] bytes) {
     return Deployments.computeDigest(UnsafeByteOperations.unsafeWrap(bytes));
   }
 }

@@ -34,6 +34,13 @@ public final class Manifests {
         .sum();
   }
 
+  /** Whether the cut has all that its fenced cluster has acknowledged, and will acknowledge. */
+  public static boolean isSealed(BackupManifest manifest) {
+    return manifest.getPartitionsList().stream()
+        .filter(partition -> partition.getDirectory().getEntriesCount() > 0)
+        .allMatch(partition -> partition.getHeader().getIsSealed());
+  }
+
   public static OptionalInt findMissingSlot(BackupManifest manifest) {
     return new SlotSources(manifest).findMissingSlot();
   }

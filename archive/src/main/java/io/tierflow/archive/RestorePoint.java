@@ -24,6 +24,8 @@ public record RestorePoint(BackupManifest base, @Nullable ArchiveRecord last) {
         .clearLastSequence();
     if (last != null) {
       advanceTo(restore, last);
+    } else if (restore.hasStandby()) {
+      restore.getStandbyBuilder().setIsSealed(Manifests.isSealed(base));
     }
     return restore;
   }

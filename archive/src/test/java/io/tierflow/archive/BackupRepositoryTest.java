@@ -27,6 +27,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupRepositoryTest {
   private static final long CLUSTER_ID = -7;
@@ -180,6 +182,116 @@ class BackupRepositoryTest {
         .hasMessageStartingWith(file + " belongs to another");
   }
 
+  @Test
+  void missingFirstRecordIsNotTakenForAnExpiredOne() throws IOException {
+    writeBase(20, 3);
+    writeRecords(1, 4, 9);
+    assertThatThrownBy(() -> repository.selectPoint("", 0))
+        .hasMessageEndingWith("000000000003 is missing");
+
+    writeManifest(createCut(65).setArchiveSequence(7));
+    assertThatThrownBy(() -> repository.selectPoint("", 50))
+        .hasMessageEndingWith("000000000003 is missing");
+
+    for (long sequence = 4; sequence < 7; sequence++) {
+      repository.getArchive(CLUSTER_ID).deleteRecord(sequence);
+    }
+    assertThat(repository.selectPoint("", 50).getCut().getCutMillis()).isEqualTo(20);
+  }
+
+  @Test
+  void archiveOfAnOlderBackupLeadsPastANewerOneWithoutRecords() throws IOException {
+    writeBase(20, 3);
+    writeRecords(1, 1, 9);
+    writeManifest(createCut(55));
+
+    assertThat(LongStream.of(54, 55, 60, 0).mapToObj(this::selectLastSequence))
+        .containsExactly(5L, 0L, 6L, 9L);
+  }
+
+  /** Below feature level 5, the restored cluster's backup lists no ancestor. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAForkUnlessAPromotionHasDecidedIt(boolean listsAncestors) throws IOException {
+    writeManifest(createCut(20).setArchiveSequence(3));
+    writeRecords(1, 1, 5);
+    BackupManifest.Builder restored = createCut(2_000).setClusterId(1);
+    if (listsAncestors) {
+      restored.addAncestorsBuilder().setClusterId(CLUSTER_ID).setCheckpoint(50).setCutMillis(50);
+    }
+    String restoredId = writeManifest(restored).toString();
+    assertThat(repository.selectPoint("", 0).base().getId()).isEqualTo(restoredId);
+
+    writeRecords(1, 6, 6);
+    repository
+        .getArchive(CLUSTER_ID)
+        .createRecord(
+            ArchiveRecord.newBuilder()
+                .setSequence(7)
+                .setStartSequence(1)
+                .setCut(createCut(3_000))
+                .build());
+    assertThatThrownBy(() -> repository.selectPoint("", 0))
+        .hasMessageContainingAll("have forked", restoredId);
+    assertThat(selectLastSequence(1_999)).isEqualTo(6);
+
+    repository.getArchive(CLUSTER_ID).createFence(1);
+    assertThat(repository.selectPoint("", 0).base().getId()).isEqualTo(restoredId);
+  }
+
+  @Test
+  void damagedManifestRefusesOnlyAPointThatMayLackItsWork() throws IOException {
+    BackupId ancestorId = writeManifest(createCut(20));
+    BackupManifest.Builder restored = createCut(2_000).setClusterId(1);
+    restored.addAncestorsBuilder().setClusterId(CLUSTER_ID).setCheckpoint(20);
+    BackupId restoredId = writeManifest(restored);
+
+    Files.writeString(directory.resolve("manifests/" + ancestorId), "damaged");
+    assertThat(repository.selectPoint("", 0).base().getId()).isEqualTo(restoredId.toString());
+
+    Files.writeString(directory.resolve("manifests/" + writeManifest(createCut(30))), "damaged");
+    assertThatThrownBy(() -> repository.selectPoint("", 0))
+        .hasMessageContaining("is not the manifest");
+  }
+
+  @Test
+  void backupWithoutItsFilesReplacesNoOtherAndIsNotConfirmed() throws IOException {
+    List<BackupFiles> backups = new ArrayList<>();
+    for (long checkpoint = 1; checkpoint <= 4; checkpoint++) {
+      backups.add(writeBackup(new BackupId("20270101-000000", CLUSTER_ID, checkpoint), CLUSTER_ID));
+    }
+    Files.delete(directory.resolve("data/" + backups.get(2).getId() + "/base"));
+
+    repository.expireBackups(backups.get(3).getId(), 2);
+
+    assertThatThrownBy(backups.get(2)::confirmManifest).hasMessageEndingWith("base is missing");
+    assertThat(repository.listBackups())
+        .containsExactly(backups.get(1).getId(), backups.get(3).getId());
+  }
+
+  @Test
+  void deletionNeedsNoWrite() throws IOException {
+    BackupFiles files = writeBackup(new BackupId("20270101-000000", CLUSTER_ID, 1), CLUSTER_ID);
+    // No marker can be written below a file.
+    Files.delete(directory.resolve("unfinished/" + files.getId()));
+    Files.delete(directory.resolve("unfinished"));
+    Files.createFile(directory.resolve("unfinished"));
+
+    files.deleteManifest();
+
+    assertThat(repository.listBackups()).isEmpty();
+    assertThat(directory.resolve("data")).isEmptyDirectory();
+  }
+
+  /** Its id has the cluster, the time and the checkpoint of {@code cut}. */
+  private BackupId writeManifest(BackupManifest.Builder cut) throws IOException {
+    BackupId id = BackupId.create(cut.getCutMillis(), cut.getClusterId(), cut.getCheckpoint());
+    repository
+        .getBackup(id)
+        .commitManifest(cut.setId(id.toString()).addPartitions(createPartition(ALL_SLOTS)).build());
+    return id;
+  }
+
   private long selectLastSequence(long maxCutMillis) {
     try {
       ArchiveRecord last = repository.selectPoint("", maxCutMillis).last();
@@ -217,6 +329,7 @@ class BackupRepositoryTest {
   private static BackupManifest.Builder createCut(long cutMillis) {
     return BackupManifest.newBuilder()
         .setClusterId(CLUSTER_ID)
+        .setOriginClusterId(CLUSTER_ID)
         .setCheckpoint(cutMillis)
         .setCutMillis(cutMillis);
   }

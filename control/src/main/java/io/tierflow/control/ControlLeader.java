@@ -121,6 +121,7 @@ final class ControlLeader {
             statistics,
             session,
             channel.context.loop(),
+            channel.context.random(),
             channel.archives,
             deployments,
             () -> getCommittedDeployments().reader(),

@@ -59,7 +59,8 @@ final class RequestExecutor {
       if (request.hasDeploy()
           || request.hasDeleteDefinitionKey()
           || request.hasResize()
-          || request.hasScheduleBackups()) {
+          || request.hasScheduleBackups()
+          || request.getHistory().hasConfigure()) {
         backups.requireNoSuccessor();
       }
       switch (request.getOperationCase()) {

@@ -112,7 +112,8 @@ public final class NodeProcess {
     core.setDamageSource(directory::listDamages);
     core.setArchiveAccess(
         new ArchiveAccess(
-            location -> StoreLocations.openStore(location, System.getenv()), threads.archivePool));
+            location -> StoreLocations.openStore(location, System.getenv()),
+            (_, purpose) -> threads.createArchivePool(purpose.getThreadCount())));
     core.setFeatureLevelListener(level -> raiseFileVersions(knownProcesses, level));
     if (security != null) {
       monitoring.addGauge(

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -33,8 +34,7 @@ final class NodeThreads {
   /** These threads only wait. Their number bounds a batch of creations or deletions of stores. */
   private static final int STORE_THREAD_COUNT = 64;
 
-  /** These threads mostly wait for the store of a backup. They start with its first call. */
-  private static final int ARCHIVE_THREAD_COUNT = 16;
+  private static final long ARCHIVE_THREAD_IDLE_SECONDS = 60;
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -50,8 +50,7 @@ final class NodeThreads {
   final ExecutorService compilerPool = createPool("compiler", COMPILER_THREAD_COUNT);
   final ExecutorService deploymentPool = createPool("deployment", COMPILER_THREAD_COUNT);
 
-  final ExecutorService archivePool = createPool("archive", ARCHIVE_THREAD_COUNT);
-
+  private final List<ExecutorService> archivePools = new CopyOnWriteArrayList<>();
   private final List<NettyEventLoop> loops = new ArrayList<>(List.of(loop));
 
   NodeThreads(int partitionLoopCount) {
@@ -79,12 +78,21 @@ final class NodeThreads {
         .toList();
   }
 
+  /** Thread-safe. Its threads mostly wait for the store of a backup, and end when they are idle. */
+  ExecutorService createArchivePool(int threadCount) {
+    ThreadPoolExecutor pool = createPool("archive-" + archivePools.size(), threadCount);
+    pool.setKeepAliveTime(ARCHIVE_THREAD_IDLE_SECONDS, TimeUnit.SECONDS);
+    pool.allowCoreThreadTimeOut(true);
+    archivePools.add(pool);
+    return pool;
+  }
+
   /** Stops the event loops, and waits for the work that the pools have accepted. */
   void stop() {
     clientLoops.shutdownGracefully().awaitUninterruptibly();
     loops.forEach(NettyEventLoop::close);
     // A store can block for minutes, and a backup survives any interruption.
-    archivePool.shutdownNow();
+    archivePools.forEach(ExecutorService::shutdownNow);
     List.of(
             logWriter,
             stateWriter,
@@ -100,7 +108,7 @@ final class NodeThreads {
     return new NettyEventLoop(loopPool.createLoop(name), NodeThreads::haltProcess);
   }
 
-  private static ExecutorService createPool(String name, int threadCount) {
+  private static ThreadPoolExecutor createPool(String name, int threadCount) {
     ThreadFactory factory =
         Thread.ofPlatform()
             .name(name + "-", 0)

@@ -14,6 +14,11 @@ public final class Keys {
   /** The start of 2024, from which the keys after a restore count. */
   public static final long RESTORE_EPOCH_MILLIS = 1_704_067_200_000L;
 
+  /**
+   * The start of 2025. The counters of an earlier restore could be those of a cluster without one.
+   */
+  public static final long MIN_RESTORE_MILLIS = 1_735_689_600_000L;
+
   /** A restore after this time, in 2054, would leave less than a tenth of the counters. */
   public static final long MAX_RESTORE_MILLIS = RESTORE_EPOCH_MILLIS + 960_000_000_000L;
 

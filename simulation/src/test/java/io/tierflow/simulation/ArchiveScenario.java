@@ -13,12 +13,14 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ArchiveSettings;
 import io.tierflow.protocol.schema.ArchiveState;
 import io.tierflow.protocol.schema.BackupSchedule;
+import io.tierflow.protocol.schema.BackupSettings;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.Standby;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.invariant.Violation;
@@ -26,6 +28,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Predicate;
 
 /**
  * Archives the log of a {@link BackupScenario}'s source, and restores it or lets a standby follow
@@ -58,11 +62,48 @@ final class ArchiveScenario {
             ArchiveSettings.newBuilder().setIntervalMillis(1_000).setRetentionMillis(86_400_000));
   }
 
-  /** Returns once a point of the archive is restorable. */
-  ArchiveScenario startArchive(BackupSchedule.Builder schedule) {
+  static BackupSchedule.Builder createSchedule(String location, boolean usesLease) {
+    BackupSchedule.Builder schedule = createSchedule();
+    schedule.getSettingsBuilder().setLocation(location);
+    schedule.getArchiveBuilder().setUsesLease(usesLease);
+    return schedule;
+  }
+
+  ControlResponse setSchedule(BackupSchedule.Builder schedule) {
+    return BackupScenario.submitOperation(
+        primary, ControlRequest.newBuilder().setScheduleBackups(schedule));
+  }
+
+  /** Returns once the primary's backup has ended. */
+  void backUpPrimary(BackupSettings settings) {
     requireSuccess(
         BackupScenario.submitOperation(
-            primary, ControlRequest.newBuilder().setScheduleBackups(schedule)));
+            primary, ControlRequest.newBuilder().setCreateBackup(settings)));
+    primary.runFor(Duration.ofMillis(100));
+    primary.waitUntil(
+        "the end of a backup",
+        () -> !primary.getNewestMetadata().getBackups().hasRunning(),
+        TIMEOUT);
+  }
+
+  void stopPrimary() {
+    primary.getMachines().stream()
+        .filter(machine -> machine.findNode() != null)
+        .forEach(machine -> machine.stop(Termination.POWER_LOSS));
+  }
+
+  /** Changes one bit of the last object whose name satisfies {@code condition}. */
+  void damageObject(Predicate<String> condition) {
+    NavigableMap<String, byte[]> contents = backups.archive.getContents();
+    byte[] content =
+        contents.get(
+            contents.descendingKeySet().stream().filter(condition).findFirst().orElseThrow());
+    content[content.length / 2] ^= 1;
+  }
+
+  /** Returns once a point of the archive is restorable. */
+  ArchiveScenario startArchive(BackupSchedule.Builder schedule) {
+    requireSuccess(setSchedule(schedule));
     waitForPoint();
     return this;
   }

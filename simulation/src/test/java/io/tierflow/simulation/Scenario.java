@@ -7,6 +7,7 @@ import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.node.status.StatusDocument;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -15,6 +16,7 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -48,10 +50,15 @@ final class Scenario {
   final Workload workload;
 
   Scenario(long seed, ClusterSettings settings) {
+    this(seed, settings, FeatureLevels.SUPPORTED);
+  }
+
+  Scenario(long seed, ClusterSettings settings, VersionRange featureLevels) {
     scheduler = new Scheduler(seed);
     cluster = new SimulatedCluster(scheduler, settings);
     network = cluster.getNetwork();
     workload = new Workload(cluster, true);
+    cluster.getMachines().forEach(machine -> machine.setFeatureLevels(featureLevels));
     cluster.getMachines().forEach(Machine::start);
     workload.deployModels();
     workload.waitForDeployment();

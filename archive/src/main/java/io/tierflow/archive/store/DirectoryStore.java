@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Each object is a file. The file system must support hard links, and may be shared by nodes. */
 public final class DirectoryStore implements ObjectStore {
+  private interface FileRead<T> {
+    T run(Path file) throws IOException;
+  }
+
   private final Path root;
 
   /**
@@ -65,29 +69,28 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] readObject(String name, int maxBytes) throws IOException {
-    Path file = resolveName(name);
-    try (InputStream input = Files.newInputStream(file)) {
-      return input.readNBytes(maxBytes);
-    } catch (NoSuchFileException absent) {
-      return null;
-    }
+    return readFile(
+        resolveName(name),
+        file -> {
+          try (InputStream input = Files.newInputStream(file)) {
+            return input.readNBytes(maxBytes);
+          }
+        });
   }
 
   @Override
   public OptionalLong findSizeBytes(String name) throws IOException {
-    Path file = resolveName(name);
-    try {
-      return OptionalLong.of(Files.size(file));
-    } catch (NoSuchFileException absent) {
-      return OptionalLong.empty();
-    }
+    Long sizeBytes = readFile(resolveName(name), Files::size);
+    return sizeBytes == null ? OptionalLong.empty() : OptionalLong.of(sizeBytes);
   }
 
   @Override
   public List<String> listObjects(String directory) throws IOException {
     List<String> names = new ArrayList<>();
+    Path path = resolveName(directory);
+    revalidateDirectories(path);
     Files.walkFileTree(
-        resolveName(directory),
+        path,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
@@ -149,6 +152,36 @@ public final class DirectoryStore implements ObjectStore {
       throw new IOException(root + " is not a directory");
     }
     return root.resolve(ObjectNames.requireValid(name));
+  }
+
+  /** Returns null if the server of the file system lacks {@code file}. */
+  private <T> @Nullable T readFile(Path file, FileRead<T> read) throws IOException {
+    try {
+      return read.run(file);
+    } catch (NoSuchFileException possiblyCached) {
+      revalidateDirectories(file);
+    }
+    try {
+      return read.run(file);
+    } catch (NoSuchFileException absent) {
+      return null;
+    }
+  }
+
+  /**
+   * An NFS client repeats that a name is absent for up to a minute, from its cache. Opening a
+   * directory makes it ask the server whether that has changed; see close-to-open in nfs(5).
+   */
+  private void revalidateDirectories(Path file) throws IOException {
+    Path directory = root;
+    for (Path name : root.relativize(file)) {
+      try {
+        FileChannel.open(directory).close();
+      } catch (NoSuchFileException absent) {
+        return;
+      }
+      directory = directory.resolve(name);
+    }
   }
 
   private static Path createTemporaryPath(Path file) throws IOException {

@@ -2,10 +2,12 @@ package io.tierflow.control.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.ArchiveFiles;
-import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.archive.schema.PrimaryHeartbeat;
+import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ArchiveState;
@@ -26,23 +28,42 @@ final class ArchiveCoordinator {
 
   private static final long FENCE_INTERVAL_MILLIS = 1_000;
   private static final long EXPIRY_INTERVAL_MILLIS = 600_000;
+  private static final long BASE_CHECK_INTERVAL_MILLIS = 10_000;
   private static final int DELETIONS_PER_CALL = 50;
 
   private final CoordinatorContext context;
   private final ClusterState state;
+  private final FormerArchives formerArchives;
   private @Nullable ArchiveRun run;
 
-  /** For the fence and the expiry, which continue while the run is replaced. */
+  /** These two continue while the run is replaced. */
   private @Nullable ArchiveClient archive;
 
-  private long millisSinceFenceRead;
-  private boolean isReadingFence;
+  private @Nullable ArchiveClient fence;
+
+  private long millisSinceFenceCall;
+  private boolean isCallingFence;
+
+  /** Since the last such call. A leader that hears from no partition can archive nothing. */
+  private boolean hasPartitionReport;
+
   private long millisSinceExpiry;
   private boolean isExpiring;
+  private long millisSinceBaseCheck;
+  private boolean isCheckingBase;
+
+  /** What a call has learned of the store's backups is outdated if this has risen meanwhile. */
+  private long completedBackupCount;
+
+  private boolean isBackupRequested;
+
+  /** {@code restorableMillis} is known only if the chain has lost its base. */
+  private record BaseCheck(boolean hasBase, long restorableMillis) {}
 
   ArchiveCoordinator(CoordinatorContext context) {
     this.context = context;
     state = context.state();
+    formerArchives = new FormerArchives(context, this::recordSuccessor);
   }
 
   /** Returns the location of the archive that {@code schedule} asks for, or the empty string. */
@@ -50,11 +71,12 @@ final class ArchiveCoordinator {
     return schedule.hasArchive() ? schedule.getSettings().getLocation() : "";
   }
 
-  /** Returns {@link BackupManifest#getArchiveSequence} for a cut that ends now. */
-  static long findBaseSequence(BackupState backups, String location) {
-    ArchiveState chain = backups.getArchive();
-    return getLocation(backups.getSchedule()).equals(location)
-            && chain.getStartSequence() != 0
+  /**
+   * Returns {@link BackupManifest#getArchiveSequence} for a cut that ends now, in the archive's
+   * store.
+   */
+  static long findBaseSequence(ArchiveState chain) {
+    return chain.getStartSequence() != 0
             && ArchiveFiles.isChainedFrom(chain.getStartSequence(), chain.getSequence() + 1)
         ? chain.getSequence() + 1
         : 0;
@@ -69,6 +91,11 @@ final class ArchiveCoordinator {
   }
 
   void stop() {
+    formerArchives.stop();
+    stopArchive();
+  }
+
+  private void stopArchive() {
     if (run != null) {
       run.close();
       run = null;
@@ -77,23 +104,31 @@ final class ArchiveCoordinator {
       archive.close();
       archive = null;
     }
-    isReadingFence = false;
+    if (fence != null) {
+      fence.close();
+      fence = null;
+    }
+    isCallingFence = false;
     isExpiring = false;
+    isCheckingBase = false;
   }
 
   /** Call it before the state has the {@code next} schedule. */
-  void changeSchedule(BackupSchedule next) {
-    String location = getLocation(getBackups().getSchedule());
-    if (getBackups().hasArchive() && !location.equals(getLocation(next))) {
-      stop();
+  void changeSchedule(BackupSchedule next) throws RefusalException {
+    boolean leavesArchive =
+        getBackups().hasArchive()
+            && !getLocation(getBackups().getSchedule()).equals(getLocation(next));
+    formerArchives.changeSchedule(next, leavesArchive);
+    if (leavesArchive) {
+      stopArchive();
       state.editHeader().getBackupsBuilder().clearArchive();
-      recordEnd(location);
     } else if (getBackups().hasArchive() && !next.getArchive().getUsesLease()) {
       editChain().clearRequiresLease();
     }
   }
 
   void onTick(long tickMillis) {
+    formerArchives.onTick();
     String location = getLocation(getBackups().getSchedule());
     if (location.isEmpty() || Restores.isInProgress(state.getHeader().getRestore())) {
       return;
@@ -102,31 +137,50 @@ final class ArchiveCoordinator {
       startRun();
     }
     requireNonNull(run).onTick(tickMillis);
-    if (archive == null) {
-      archive = context.openArchive(location);
+    if (archive == null || fence == null) {
+      archive = context.openArchive(location, Purpose.LOG);
+      fence = context.openArchive(location, Purpose.FENCING);
     }
-    millisSinceFenceRead += tickMillis;
+    millisSinceFenceCall += tickMillis;
     millisSinceExpiry += tickMillis;
-    if (!isReadingFence
-        && millisSinceFenceRead >= FENCE_INTERVAL_MILLIS
-        && getBackups().getSuccessorClusterId() == 0) {
-      readFence(archive);
+    millisSinceBaseCheck += tickMillis;
+    if (!isCallingFence && millisSinceFenceCall >= FENCE_INTERVAL_MILLIS) {
+      millisSinceFenceCall = 0;
+      if (getBackups().getSuccessorClusterId() == 0) {
+        readFence(fence);
+      } else if (hasPartitionReport) {
+        answerStandby(fence);
+      }
     }
     if (!isExpiring && millisSinceExpiry >= EXPIRY_INTERVAL_MILLIS) {
       expireRecords(archive);
     }
+    if (!isCheckingBase && millisSinceBaseCheck >= BASE_CHECK_INTERVAL_MILLIS) {
+      checkBase(archive);
+    }
+  }
+
+  /** Returns, once, that the standby which has fenced this cluster needs a new backup. */
+  boolean takeBackupRequest() {
+    boolean wasRequested = isBackupRequested;
+    isBackupRequested = false;
+    return wasRequested;
   }
 
   void onReport(GroupReport report) {
+    hasPartitionReport = true;
     if (run != null) {
       run.onReport(report);
     }
   }
 
   void onBackupCompleted(BackupManifest manifest, String location) {
-    if (findBaseSequence(getBackups(), location) != 0
-        && ArchiveFiles.isChainedFrom(
-            getBackups().getArchive().getStartSequence(), manifest.getArchiveSequence())) {
+    completedBackupCount++;
+    isBackupRequested = false;
+    ArchiveState chain = getBackups().getArchive();
+    if (getLocation(getBackups().getSchedule()).equals(location)
+        && findBaseSequence(chain) != 0
+        && ArchiveFiles.isChainedFrom(chain.getStartSequence(), manifest.getArchiveSequence())) {
       editChain().setHasBase(true);
       millisSinceExpiry = EXPIRY_INTERVAL_MILLIS;
     }
@@ -141,7 +195,10 @@ final class ArchiveCoordinator {
   }
 
   Optional<ControlOperation> describeOperation() {
-    Optional<String> description = Optional.ofNullable(run).flatMap(ArchiveRun::describeDelay);
+    Optional<String> description =
+        formerArchives
+            .describeWait()
+            .or(() -> Optional.ofNullable(run).flatMap(ArchiveRun::describeDelay));
     if (getBackups().getSuccessorClusterId() != 0) {
       description =
           Optional.of(
@@ -172,21 +229,96 @@ final class ArchiveCoordinator {
 
   private void readFence(ArchiveClient client) {
     long clusterId = state.getHeader().getClusterId();
-    isReadingFence = true;
-    millisSinceFenceRead = 0;
+    isCallingFence = true;
+    hasPartitionReport = false;
     client.callOnce(
         repository -> repository.getArchive(clusterId).findSuccessorId(),
         successorId -> {
-          isReadingFence = false;
+          isCallingFence = false;
           if (successorId != 0) {
-            LOG.warn(
-                "Cluster {} is promoted, so this one stops serving",
-                HexFormat.of().toHexDigits(successorId));
-            state.editHeader().getBackupsBuilder().setSuccessorClusterId(successorId);
-            context.proposeChanges();
+            recordSuccessor(successorId);
           }
         },
-        _ -> isReadingFence = false);
+        _ -> isCallingFence = false);
+  }
+
+  private void recordSuccessor(long successorId) {
+    LOG.warn(
+        "Cluster {} is promoted, so this one stops serving",
+        HexFormat.of().toHexDigits(successorId));
+    state.editHeader().getBackupsBuilder().setSuccessorClusterId(successorId);
+    context.proposeChanges();
+  }
+
+  /** While the heartbeat changes, a promotion without options waits for this cluster's last cut. */
+  private void answerStandby(ArchiveClient client) {
+    long clusterId = state.getHeader().getClusterId();
+    isCallingFence = true;
+    hasPartitionReport = false;
+    long backupCount = completedBackupCount;
+    ArchiveState chain = getBackups().getArchive();
+    PrimaryHeartbeat heartbeat =
+        PrimaryHeartbeat.newBuilder()
+            .setSequence(chain.getSequence())
+            .setNonce(context.random().nextLong())
+            .build();
+    client.callOnce(
+        repository -> {
+          ArchiveFiles files = repository.getArchive(clusterId);
+          files.requireMarker(chain.getStoreId());
+          files.writeHeartbeat(heartbeat);
+          return files.isBackupRequested();
+        },
+        isRequested -> {
+          isCallingFence = false;
+          isBackupRequested = isRequested && backupCount == completedBackupCount;
+        },
+        _ -> isCallingFence = false);
+  }
+
+  /** An operator can delete the chain's base, or write one by another spelling of the location. */
+  private void checkBase(ArchiveClient client) {
+    long clusterId = state.getHeader().getClusterId();
+    long backupCount = completedBackupCount;
+    ArchiveState chain = getBackups().getArchive();
+    if (findBaseSequence(chain) == 0) {
+      return;
+    }
+    isCheckingBase = true;
+    millisSinceBaseCheck = 0;
+    client.callOnce(
+        repository -> {
+          BackupManifest base = repository.findNewestBase(clusterId);
+          repository.getArchive(clusterId).requireMarker(chain.getStoreId());
+          boolean hasBase =
+              base != null
+                  && ArchiveFiles.isChainedFrom(
+                      chain.getStartSequence(), base.getArchiveSequence());
+          return new BaseCheck(
+              hasBase,
+              chain.getHasBase() && !hasBase ? repository.findRestorableMillis(clusterId) : 0);
+        },
+        check -> {
+          isCheckingBase = false;
+          if (backupCount == completedBackupCount
+              && chain.getStartSequence() == getBackups().getArchive().getStartSequence()
+              && check.hasBase() != chain.getHasBase()) {
+            applyBaseCheck(check);
+          }
+        },
+        _ -> isCheckingBase = false);
+  }
+
+  private void applyBaseCheck(BaseCheck check) {
+    editChain().setHasBase(check.hasBase());
+    if (!check.hasBase()) {
+      String reason = "the backup that it continues is deleted or damaged";
+      LOG.warn("The log archive needs a new backup: {}", reason);
+      editChain().setGapReason(reason);
+      BackupState.Builder backups = state.editHeader().getBackupsBuilder();
+      backups.setRestorableMillis(check.restorableMillis());
+      backups.getScheduleBuilder().setNextMillis(context.getWallClockMillis());
+    }
   }
 
   /** The next record continues from the last, so that one always stays. */
@@ -229,23 +361,6 @@ final class ArchiveCoordinator {
   private void abandonExpiry(String failure) {
     LOG.warn("Expired records of the archive stay until the next attempt: {}", failure);
     isExpiring = false;
-  }
-
-  /** A standby would otherwise rely on the lease that the last record states. */
-  private void recordEnd(String location) {
-    long clusterId = state.getHeader().getClusterId();
-    context
-        .openArchive(location)
-        .callOnce(
-            ArchiveClient.toCall(repository -> {
-              ArchiveFiles files = repository.getArchive(clusterId);
-              ArchiveRecord.Builder end = ArchiveRecord.newBuilder();
-              end.getCutBuilder().setClusterId(clusterId);
-              files.createFirstRecord(end, files.findLastSequence() + 1);
-            }),
-            _ -> {},
-            failure ->
-                LOG.warn("A standby will not learn that the archive has stopped: {}", failure));
   }
 
   private BackupState getBackups() {

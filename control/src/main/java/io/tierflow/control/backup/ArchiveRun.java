@@ -1,6 +1,7 @@
 package io.tierflow.control.backup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.ArchiveFiles;
 import io.tierflow.archive.Manifests;
@@ -10,6 +11,7 @@ import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.Fencing;
 import io.tierflow.protocol.schema.ArchiveReport;
 import io.tierflow.protocol.schema.ArchiveSettings;
 import io.tierflow.protocol.schema.ArchiveState;
@@ -63,12 +65,18 @@ final class ArchiveRun {
   private long millisSinceCut;
   private long millisSinceRecord;
 
+  private record OpenedStore(long storeId, long lastSequence) {}
+
   /** A requested cut. */
   private static final class Cut {
     final BackupManifest description;
     final int deploymentCount;
     final long lastRemovalSequence;
     final boolean followsBase;
+
+    /** The headers alone could owe their need for a lease to a former archive. */
+    final boolean requiresLease;
+
     final Set<Integer> awaitedIds = new TreeSet<>();
     final Map<Integer, PartitionBackup> partById = new TreeMap<>();
     boolean isWriting;
@@ -78,6 +86,7 @@ final class ArchiveRun {
       deploymentCount = context.state().getHeader().getDeploymentCount();
       lastRemovalSequence = context.deployments().getLastRemovalSequence();
       followsBase = context.state().getHeader().getBackups().getArchive().getHasBase();
+      requiresLease = context.state().getHeader().getBackups().getArchive().getRequiresLease();
     }
   }
 
@@ -86,7 +95,8 @@ final class ArchiveRun {
     this.onGap = onGap;
     state = context.state();
     clusterId = state.getHeader().getClusterId();
-    archive = context.openArchive(getBackups().getSchedule().getSettings().getLocation());
+    archive =
+        context.openArchive(getBackups().getSchedule().getSettings().getLocation(), Purpose.LOG);
     // An earlier leader may have seen slots in any partition that has had a leader.
     ownerIds =
         state.getLivePartitions().stream()
@@ -97,23 +107,19 @@ final class ArchiveRun {
 
   void start() {
     if (!hasChain()) {
-      archive.callUntilSuccess(
-          repository -> {
-            ArchiveFiles files = repository.getArchive(clusterId);
-            files.writeMarker();
-            return files.findLastSequence();
-          },
-          sequence -> {
-            editChain().setSequence(sequence).clearCheckpoint();
-            isOpen = true;
-          });
+      openStore();
       return;
     }
+    long storeId = getChain().getStoreId();
     long sequence = getChain().getSequence();
     long checkpoint = state.getHeader().getCheckpoint();
     int deploymentCount = state.getHeader().getDeploymentCount();
     archive.callUntilSuccess(
-        repository -> repository.getArchive(clusterId).findNewestRecord(sequence),
+        repository -> {
+          ArchiveFiles files = repository.getArchive(clusterId);
+          files.requireMarker(storeId);
+          return files.findNewestRecord(sequence);
+        },
         newest -> {
           if (newest.isEmpty()) {
             onGap.accept("record %d is missing or damaged".formatted(sequence));
@@ -125,6 +131,35 @@ final class ArchiveRun {
             isOpen = true;
             adoptRecord(newest.get());
           }
+        });
+  }
+
+  /**
+   * Only the first chain creates the marker. A later one would create it in an empty mount point.
+   */
+  private void openStore() {
+    ArchiveState chain = getChain();
+    long salt =
+        state.getHeader().getFeatureLevel() >= Fencing.FEATURE_LEVEL
+            ? context.random().nextLong()
+            : 0;
+    archive.callUntilSuccess(
+        repository -> {
+          ArchiveFiles files = repository.getArchive(clusterId);
+          long storeId = chain.getStoreId();
+          if (chain.getSequence() == 0) {
+            long markerId = files.createMarker(salt);
+            storeId = salt == 0 ? 0 : markerId;
+          }
+          files.requireMarker(storeId);
+          return new OpenedStore(storeId, files.findLastSequence());
+        },
+        opened -> {
+          editChain()
+              .setStoreId(opened.storeId())
+              .setSequence(Math.max(chain.getSequence(), opened.lastSequence()))
+              .clearCheckpoint();
+          isOpen = true;
         });
   }
 
@@ -271,7 +306,9 @@ final class ArchiveRun {
             .setSequence(getChain().getSequence() + 1)
             .setStartSequence(getChain().getStartSequence())
             .setDeploymentCount(current.deploymentCount)
-            .setRequiresLease(headers.stream().allMatch(PartitionHeader::getRequiresLease))
+            .setRequiresLease(
+                current.requiresLease
+                    && headers.stream().allMatch(PartitionHeader::getRequiresLease))
             .setIsSealed(headers.stream().allMatch(PartitionHeader::getIsSealed));
     Map<Integer, PartitionBackup> partById = new TreeMap<>(current.partById);
     if (last != null) {
@@ -305,17 +342,22 @@ final class ArchiveRun {
   private void storeRecord(Cut current, ArchiveRecord record) {
     current.isWriting = true;
     DeploymentReader reader = context.committedDeployments().get();
+    long storeId = getChain().getStoreId();
     int firstDeployment = last == null ? 0 : last.getDeploymentCount() + 1;
     archive.callUntilSuccess(
         repository -> {
           ArchiveFiles files = repository.getArchive(clusterId);
-          files.requireMarker();
+          files.requireMarker(storeId);
           return firstDeployment == 0
-              ? files.createFirstRecord(record.toBuilder(), record.getSequence())
+              ? Optional.of(files.createFirstRecord(record.toBuilder(), record.getSequence()))
               : writeRecord(files, record, reader, firstDeployment);
         },
-        stored -> {
+        result -> {
           withdrawCut();
+          if (result.isEmpty()) {
+            return;
+          }
+          ArchiveRecord stored = result.get();
           if (stored.getIsSealed()
               && current.followsBase
               && stored.getCut().getCheckpoint() == current.description.getCheckpoint()) {
@@ -329,8 +371,11 @@ final class ArchiveRun {
         });
   }
 
-  /** Blocks. Returns the stored record, which may be that of another leader. */
-  private static ArchiveRecord writeRecord(
+  /**
+   * Blocks. Returns the stored record, which may be that of another leader. Returns nothing if an
+   * object is missing, as after a node has written it to an empty mount point.
+   */
+  private static Optional<ArchiveRecord> writeRecord(
       ArchiveFiles files, ArchiveRecord record, DeploymentReader reader, int firstDeployment)
       throws IOException {
     ArchiveRecord.Builder complete = record.toBuilder();
@@ -345,9 +390,13 @@ final class ArchiveRun {
       complete.getCutBuilder().addDeployments(object);
       start = object.getEnd();
     }
-    return files.createRecord(complete.build())
-        ? complete.build()
-        : files.readRecord(record.getSequence());
+    if (!files.hasObjects(complete.build())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        files.createRecord(complete.build())
+            ? complete.build()
+            : files.readRecord(record.getSequence()));
   }
 
   private void adoptRecord(ArchiveRecord record) {

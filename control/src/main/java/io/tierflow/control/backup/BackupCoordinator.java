@@ -96,6 +96,10 @@ public final class BackupCoordinator {
     if (!getState().hasRunning()) {
       throw new RefusalException("no backup is running");
     }
+    if (run != null && run.isCommitted()) {
+      throw new RefusalException(
+          "backup %s has just completed".formatted(getState().getRunning().getId()));
+    }
     failBackup("it was cancelled");
   }
 
@@ -158,7 +162,8 @@ public final class BackupCoordinator {
     archive.onTick(tickMillis);
     if (run != null) {
       run.onTick(tickMillis);
-    } else if (getState().hasSchedule() && isDue(getState().getSchedule())) {
+    } else if (getState().hasSchedule()
+        && (archive.takeBackupRequest() || isDue(getState().getSchedule()))) {
       BackupSchedule.Builder schedule = editState().getScheduleBuilder();
       schedule.setNextMillis(context.getWallClockMillis() + schedule.getIntervalMillis());
       beginBackup(schedule.getSettings());

@@ -3,17 +3,21 @@ package io.tierflow.control.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.BackupFiles;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.Manifests;
+import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.schema.ArchiveState;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupReport;
 import io.tierflow.protocol.schema.BackupSettings;
+import io.tierflow.protocol.schema.BackupState;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import java.io.IOException;
@@ -54,12 +58,17 @@ final class BackupRun {
   private final Map<Integer, BackupReport> reportByPartition = new TreeMap<>();
   private final Map<Integer, Integer> attemptCountByPartition = new HashMap<>();
   private boolean isPrepared;
+  private boolean isCommitted;
   private @Nullable Cut cut;
   private long stalledMillis;
 
-  /** {@code manifest} has no objects yet. */
+  /**
+   * @param manifest has no objects yet
+   * @param backups as of the cut
+   */
   private record Cut(
       BackupManifest manifest,
+      BackupState backups,
       int deploymentCount,
       List<Integer> partitionIds,
       Set<Integer> awaitedPartitionIds) {}
@@ -73,24 +82,55 @@ final class BackupRun {
     Backup backup = state.getHeader().getBackups().getRunning();
     id = BackupId.parse(backup.getId()).orElseThrow();
     settings = backup.getSettings();
-    archive = context.openArchive(settings.getLocation());
+    archive = context.openArchive(settings.getLocation(), Purpose.BACKUP);
   }
 
   /** A location that is wrong from the start fails the backup at once. */
   void start() {
-    if (!state.getHeader().getBackups().getRunning().getIsPrepared()) {
+    BackupState backups = state.getHeader().getBackups();
+    if (!backups.getRunning().getIsPrepared()) {
       archive.callOnce(
-          ArchiveClient.toCall(repository -> repository.getBackup(id).writeMarker()),
+          ArchiveClient.toCall(repository -> prepareStore(repository, backups)),
           _ -> beginUploads(),
           onFailed);
       return;
     }
-    archive.callUntilSuccess(
+    archive.callUntilAnswered(
         repository ->
             repository.getBackup(id).hasManifest()
-                ? Optional.of(finishFiles(repository))
+                ? Optional.of(repository.getBackup(id).confirmManifest())
                 : Optional.<BackupManifest>empty(),
-        manifest -> manifest.ifPresentOrElse(this::completeBackup, this::beginUploads));
+        manifest -> manifest.ifPresentOrElse(this::completeBackup, this::beginUploads),
+        onFailed);
+  }
+
+  /** Blocks. */
+  private void prepareStore(BackupRepository repository, BackupState backups) throws IOException {
+    if (hasArchiveLocation(backups) && backups.getArchive().getSequence() != 0) {
+      // An empty mount point would take the backup.
+      repository.getArchive(id.clusterId()).requireMarker(backups.getArchive().getStoreId());
+    }
+    try {
+      repository.getBackup(id).writeMarker();
+    } catch (IOException failure) {
+      // A failed backup may have filled the store.
+      try {
+        repository.deleteLeftovers(id);
+      } catch (IOException cleanupFailure) {
+        failure.addSuppressed(cleanupFailure);
+        throw failure;
+      }
+      repository.getBackup(id).writeMarker();
+    }
+  }
+
+  private boolean hasArchiveLocation(BackupState backups) {
+    return ArchiveCoordinator.getLocation(backups.getSchedule()).equals(settings.getLocation());
+  }
+
+  /** Whether the backup exists, and may have replaced older ones. */
+  boolean isCommitted() {
+    return isCommitted;
   }
 
   void close() {
@@ -105,7 +145,9 @@ final class BackupRun {
     int partitionId = groupReport.getGroupId();
     BackupReport previous = getReport(partitionId);
     reportByPartition.put(partitionId, report);
-    if (report.getCopiedBytes() != previous.getCopiedBytes()) {
+    // At a low rate, a base counts as stored long after its last page.
+    if (report.getCopiedBytes() != previous.getCopiedBytes()
+        || (report.hasBaseCheckpoint() && !previous.hasBaseCheckpoint())) {
       stalledMillis = 0;
     }
     if (report.getAttemptId() != previous.getAttemptId()
@@ -207,18 +249,12 @@ final class BackupRun {
 
   /** The cut holds all that was acknowledged before this call. */
   private void chooseCut() {
-    BackupManifest manifest =
-        context
-            .endCheckpoint()
-            .setId(id.toString())
-            .setArchiveSequence(
-                ArchiveCoordinator.findBaseSequence(
-                    state.getHeader().getBackups(), settings.getLocation()))
-            .build();
+    BackupManifest manifest = context.endCheckpoint().setId(id.toString()).build();
     List<Integer> partitionIds = state.getLivePartitions().stream().map(Group::getGroupId).toList();
     cut =
         new Cut(
             manifest,
+            state.getHeader().getBackups(),
             state.getHeader().getDeploymentCount(),
             partitionIds,
             new TreeSet<>(partitionIds));
@@ -229,9 +265,10 @@ final class BackupRun {
   private void storeDeployments(Cut delivered, BackupManifest manifest, DeploymentReader reader) {
     int start = Manifests.countDeployments(manifest) + 1;
     if (start > delivered.deploymentCount()) {
-      archive.callUntilSuccess(
-          repository -> commitManifest(repository, manifest, delivered.partitionIds()),
-          this::completeBackup);
+      archive.callUntilAnswered(
+          repository -> commitManifest(repository, manifest, delivered),
+          this::completeBackup,
+          onFailed);
       return;
     }
     archive.callUntilSuccess(
@@ -249,37 +286,58 @@ final class BackupRun {
         });
   }
 
-  /** Blocks. */
+  /** Blocks. Returns the stored manifest, which may be that of another leader. */
   private BackupManifest commitManifest(
-      BackupRepository repository, BackupManifest manifest, List<Integer> partitionIds)
-      throws IOException {
+      BackupRepository repository, BackupManifest manifest, Cut delivered) throws IOException {
     BackupFiles files = repository.getBackup(id);
     if (!files.hasManifest()) {
-      BackupManifest.Builder complete = manifest.toBuilder();
-      for (int partitionId : partitionIds) {
+      files.requireMarker();
+      BackupManifest.Builder complete =
+          manifest.toBuilder()
+              .setArchiveSequence(findArchiveSequence(repository, delivered.backups()));
+      for (int partitionId : delivered.partitionIds()) {
         complete.addPartitions(files.readPart(partitionId, manifest.getCheckpoint()));
       }
       files.commitManifest(complete.build());
     }
-    return finishFiles(repository);
+    return files.confirmManifest();
   }
 
-  /** Blocks. Returns the stored manifest, which may be that of another leader. */
-  private BackupManifest finishFiles(BackupRepository repository) throws IOException {
-    BackupManifest manifest = repository.getBackup(id).readManifest();
-    if (settings.getKeepCount() > 0) {
-      repository.expireBackups(id, settings.getKeepCount());
+  /**
+   * Blocks. Whatever its location's spelling, a store that has the chain's records is the
+   * archive's.
+   */
+  private long findArchiveSequence(BackupRepository repository, BackupState backups)
+      throws IOException {
+    ArchiveState chain = backups.getArchive();
+    long sequence = ArchiveCoordinator.findBaseSequence(chain);
+    if (sequence == 0 || hasArchiveLocation(backups)) {
+      return sequence;
     }
-    return manifest;
+    // The chain's last record at the cut expires only once the next one exists.
+    for (long candidate : List.of(sequence - 1, sequence)) {
+      ArchiveRecord record = repository.getArchive(id.clusterId()).findValidRecord(candidate);
+      if (record != null && record.getCut().getCheckpoint() >= chain.getCheckpoint()) {
+        return sequence;
+      }
+    }
+    return 0;
   }
 
-  /** Waits briefly for the cleanup, so that a script that copies the backup sees no file vanish. */
+  /**
+   * Only a backup that has not failed meanwhile gets here, and replaces older ones. It waits
+   * briefly for the cleanup, so that a script that copies the backup sees no file vanish.
+   */
   private void completeBackup(BackupManifest manifest) {
     stalledMillis = 0;
+    isCommitted = true;
     Runnable complete = () -> archive.runLater(0, () -> onCompleted.accept(manifest));
     archive.runLater(MAX_CLEANUP_WAIT_NANOS, complete);
     runCleanup(
         repository -> {
+          if (settings.getKeepCount() > 0) {
+            repository.expireBackups(id, settings.getKeepCount());
+          }
           repository.getBackup(id).deleteUnlistedObjects();
           repository.deleteLeftovers(id);
         },
@@ -289,7 +347,7 @@ final class BackupRun {
   /** It outlasts the run. The next backup repeats what fails or is interrupted. */
   private void runCleanup(ArchiveClient.Action cleanup, Runnable onEnded) {
     context
-        .openArchive(settings.getLocation())
+        .openArchive(settings.getLocation(), Purpose.BACKUP)
         .callOnce(
             ArchiveClient.toCall(cleanup),
             _ -> onEnded.run(),

@@ -1,6 +1,7 @@
 package io.tierflow.control.backup;
 
 import io.tierflow.archive.ArchiveAccess;
+import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.deployment.DeploymentRegistry;
@@ -17,6 +18,7 @@ import io.tierflow.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /**
  * What the control leader gives to the coordinators of backups and restores.
@@ -31,6 +33,7 @@ public record CoordinatorContext(
     ClusterStatistics statistics,
     LeaderSession session,
     EventLoop loop,
+    RandomGenerator random,
     ArchiveAccess archives,
     DeploymentRegistry deployments,
     Supplier<DeploymentReader> committedDeployments,
@@ -66,8 +69,8 @@ public record CoordinatorContext(
         .setHistorySettings(header.getHistory().getSettings().toBuilder().clearIndexNodeId());
   }
 
-  ArchiveClient openArchive(String location) {
-    return archives.openClient(loop, location);
+  ArchiveClient openArchive(String location, Purpose purpose) {
+    return archives.openClient(loop, location, purpose);
   }
 
   /** Names the partition and its leader before {@code failure}. */

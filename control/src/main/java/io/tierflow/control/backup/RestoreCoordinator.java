@@ -2,8 +2,10 @@ package io.tierflow.control.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.BackupId;
+import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.DeploymentObject;
 import io.tierflow.archive.Manifests;
 import io.tierflow.archive.RestorePoint;
@@ -27,6 +29,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,8 +128,10 @@ public final class RestoreCoordinator {
     boolean isBehind =
         standby.getLoadedMillis() == 0
             || (promotion == Standby.Promotion.PLANNED
-                && context.getWallClockMillis() - standby.getLoadedMillis()
-                    > MAX_PLANNED_LAG_MILLIS);
+                && (context.getWallClockMillis() - standby.getLoadedMillis()
+                        > MAX_PLANNED_LAG_MILLIS
+                    || (follower != null && follower.hasObstacle())
+                    || findLoadFailure().isPresent()));
     if (isBehind
         && promotion != Standby.Promotion.PRIMARY_STOPPED
         && standby.getPromotion() == Standby.Promotion.NONE) {
@@ -163,11 +168,11 @@ public final class RestoreCoordinator {
   private void beginServing() throws RefusalException {
     Restore restore = getRestore();
     long nowMillis = context.session().getAgreedWallClockMillis().orElse(0);
-    if (nowMillis < Keys.RESTORE_EPOCH_MILLIS || nowMillis > Keys.MAX_RESTORE_MILLIS) {
+    if (nowMillis < Keys.MIN_RESTORE_MILLIS || nowMillis > Keys.MAX_RESTORE_MILLIS) {
       throw new RefusalException(
           "new keys follow from the time, so a majority of the control group's clocks must agree on one from %s to %s"
               .formatted(
-                  Instant.ofEpochMilli(Keys.RESTORE_EPOCH_MILLIS),
+                  Instant.ofEpochMilli(Keys.MIN_RESTORE_MILLIS),
                   Instant.ofEpochMilli(Keys.MAX_RESTORE_MILLIS)));
     }
     enterPhase(Restore.Phase.FINISHED).setFinishMillis(nowMillis).clearHistorySettings();
@@ -204,6 +209,9 @@ public final class RestoreCoordinator {
       archive.close();
       archive = null;
       deploymentImport = null;
+    }
+    if (follower != null) {
+      follower.close();
       follower = null;
     }
   }
@@ -220,8 +228,15 @@ public final class RestoreCoordinator {
   }
 
   private void openBackup(Restore restore) {
-    archive = context.openArchive(restore.getLocation());
-    archive.callOnce(
+    ArchiveClient client = context.openArchive(restore.getLocation(), Purpose.LOG);
+    archive = client;
+    // Only the first call takes a failure of the store for a wrong location.
+    client.callOnce(
+        BackupRepository::listBackups, _ -> selectPoint(client, restore), this::refuseRestore);
+  }
+
+  private void selectPoint(ArchiveClient client, Restore restore) {
+    client.callUntilAnswered(
         repository -> {
           RestorePoint point =
               restore.hasStandby()
@@ -270,7 +285,7 @@ public final class RestoreCoordinator {
   }
 
   private void advanceCheck() {
-    Optional<String> failure = findFailure();
+    Optional<String> failure = findPartitionFailure(RestoreReport::getFailure);
     if (failure.isPresent()) {
       refuseRestore(failure.get());
     } else if (streamReports().allMatch(RestoreReport::getIsChecked)) {
@@ -282,21 +297,21 @@ public final class RestoreCoordinator {
 
   private void advanceLoad(long tickMillis) {
     if (archive == null) {
-      archive = context.openArchive(getRestore().getLocation());
+      archive = context.openArchive(getRestore().getLocation(), Purpose.LOG);
       deploymentImport = new DeploymentImport(context, archive);
-      follower =
-          getRestore().hasStandby() ? new StandbyFollower(context, archive, this::stop) : null;
-    }
-    requireNonNull(deploymentImport).advanceImport(getRestore());
-    RestoreReport slowest = findSlowestReport();
-    if (follower != null) {
-      follower.onTick(tickMillis, slowest);
+      follower = getRestore().hasStandby() ? new StandbyFollower(context, this::stop) : null;
     }
     Restore restore = getRestore();
-    if ((follower == null || restore.getStandby().getIsFinal())
-        && deployments.getEntryCount() == restore.getDeploymentCount()
-        && slowest.getHasBase()
-        && slowest.getSequence() == restore.getLastSequence()) {
+    requireNonNull(deploymentImport).advanceImport(restore);
+    RestoreReport slowest = findSlowestReport();
+    boolean isLoaded =
+        deployments.getEntryCount() == restore.getDeploymentCount()
+            && slowest.getHasBase()
+            && slowest.getSequence() == restore.getLastSequence();
+    if (follower != null) {
+      follower.onTick(tickMillis, slowest, isLoaded, findLoadFailure().isPresent());
+    }
+    if (isLoaded && (follower == null || getRestore().getStandby().getIsFinal())) {
       enterPhase(Restore.Phase.LOADED);
     }
   }
@@ -365,18 +380,24 @@ public final class RestoreCoordinator {
                   : "loaded, waiting for 'tierflow restore finish'";
         };
     return Stream.of(
-            step, follower == null ? "" : follower.describeWait(), findFailure().orElse(""))
+            step, follower == null ? "" : follower.describeWait(), findLoadFailure().orElse(""))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("; "));
   }
 
-  private Optional<String> findFailure() {
+  /** Returns why the point is not being checked or loaded. */
+  private Optional<String> findLoadFailure() {
     if (archive != null && !archive.getFailure().isEmpty()) {
       return Optional.of(archive.getFailure());
     }
+    return findPartitionFailure(RestoreReport::getFailure)
+        .or(() -> findPartitionFailure(RestoreReport::getStoreOutage));
+  }
+
+  private Optional<String> findPartitionFailure(Function<RestoreReport, String> field) {
     return state.getLivePartitions().stream()
-        .filter(group -> !getReport(group).getFailure().isEmpty())
-        .map(group -> context.describeFailure(group, getReport(group).getFailure()))
+        .filter(group -> !field.apply(getReport(group)).isEmpty())
+        .map(group -> context.describeFailure(group, field.apply(getReport(group))))
         .findFirst();
   }
 

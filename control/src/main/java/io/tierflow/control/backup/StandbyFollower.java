@@ -1,14 +1,12 @@
 package io.tierflow.control.backup;
 
-import static java.util.Objects.requireNonNull;
-
+import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
-import io.tierflow.archive.ArchiveFiles;
-import io.tierflow.archive.ArchiveLease;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.DeploymentObject;
 import io.tierflow.archive.InvalidBackupException;
+import io.tierflow.archive.Manifests;
 import io.tierflow.archive.RestorePoint;
 import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
@@ -21,235 +19,303 @@ import io.tierflow.protocol.schema.RestoreReport;
 import io.tierflow.protocol.schema.Standby;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances a standby's point along the archive, and makes it final in a promotion. After a gap the
- * standby keeps its point until the primary has a new backup, and then loads that.
+ * Advances a standby's point along the archive, and makes it final in a promotion. The partitions
+ * load independently and cannot go back, so the point moves only to files that have all been read.
+ * Before an obstacle the standby keeps its point, until an intact backup leads past that.
  */
 final class StandbyFollower {
   private static final long BASE_SEARCH_INTERVAL_MILLIS = 10_000;
-  private static final int MAX_RECORDS_PER_READ = 64;
+
+  /** Between two reads of an obstacle, which an operator may repair. */
+  private static final long RETRY_DELAY_MILLIS = 1_000;
 
   private final CoordinatorContext context;
   private final ClusterState state;
   private final ArchiveClient archive;
   private final long primaryId;
+  private final StandbyPromotion promotion;
   private final Runnable onBaseReplaced;
   private boolean isReading;
+  private long millisSinceRead;
   private long millisSinceBaseSearch;
 
-  /** The slowest partition's at the last search for a base. */
-  private RestoreReport searchedReport = RestoreReport.getDefaultInstance();
+  /** A read that began after the primary's stop has found nothing more to load. */
+  private boolean isAtEnd;
 
-  private boolean isFencing;
+  /** The slowest partition's at the last search for a base, if the load was failing then. */
+  private @Nullable RestoreReport failingReport;
 
-  /** Set once this leader has seen its fence in the store. */
-  private OptionalLong fenceNanos = OptionalLong.empty();
-
-  private boolean primaryHasLease;
+  /** The failed read of each backup that has an invalid file. */
+  private final Map<String, ArchiveClient.Action> failedReadByBackup = new HashMap<>();
 
   /** Why the point does not advance. */
   private String obstacle = "";
 
-  /**
-   * @param last null if the archive has no further record of the point's chain
-   * @param base set if the point must be replaced
-   * @param summaries the deployments of {@code base}
-   */
-  private record Progress(
-      @Nullable ArchiveRecord last,
-      @Nullable BackupManifest base,
-      List<Deployment> summaries,
-      boolean hasGap) {}
+  /** Why the last backup that led past the obstacle has not replaced the point yet. */
+  private String baseObstacle = "";
 
-  StandbyFollower(CoordinatorContext context, ArchiveClient archive, Runnable onBaseReplaced) {
+  /**
+   * @param base the newest backup that may be intact, if this read has searched and found one
+   * @param newestCheckpoint of the primary's backups, if this read has searched
+   */
+  private record Progress(ArchiveScan scan, @Nullable BackupManifest base, long newestCheckpoint) {}
+
+  /** {@code summaries} are those of its deployments, unless it ends where the old point did. */
+  private record Replacement(RestorePoint point, List<Deployment> summaries) {}
+
+  StandbyFollower(CoordinatorContext context, Runnable onBaseReplaced) {
     this.context = context;
-    this.archive = archive;
     this.onBaseReplaced = onBaseReplaced;
     state = context.state();
+    archive = context.openArchive(getRestore().getLocation(), Purpose.CHECK);
     primaryId = BackupId.parse(getRestore().getBackupId()).orElseThrow().clusterId();
+    promotion = new StandbyPromotion(context, getRestore().getLocation(), primaryId);
   }
 
-  /** {@code slowest} is the report of the partition that has loaded the least. */
-  void onTick(long tickMillis, RestoreReport slowest) {
+  /**
+   * @param slowest the report of the partition that has loaded the least
+   * @param isLoaded whether the cluster has the point
+   * @param isFailing whether a partition or the import of deployments repeats a failed step
+   */
+  void onTick(long tickMillis, RestoreReport slowest, boolean isLoaded, boolean isFailing) {
     Standby standby = getRestore().getStandby();
     if (slowest.getHasBase() && slowest.getCutMillis() != standby.getLoadedMillis()) {
       editStandby().setLoadedMillis(slowest.getCutMillis());
     }
-    if (standby.getIsFinal()) {
-      return;
+    promotion.onTick();
+    isAtEnd &= promotion.isPrimaryStopped();
+    boolean isFinal = isLoaded && promotion.hasFence() && (standby.getIsSealed() || isAtEnd);
+    if (isFinal != standby.getIsFinal()) {
+      editStandby().setIsFinal(isFinal);
     }
-    if (standby.getPromotion() != Standby.Promotion.NONE && fenceNanos.isEmpty() && !isFencing) {
-      createFence();
-    }
+    millisSinceRead += tickMillis;
     millisSinceBaseSearch += tickMillis;
-    if (fenceNanos.isPresent() && standby.getIsSealed()) {
-      editStandby().setIsFinal(true);
-    } else if (!isReading) {
-      readArchive(slowest);
+    if (!isFinal && !isReading && (obstacle.isEmpty() || millisSinceRead >= RETRY_DELAY_MILLIS)) {
+      readArchive(slowest, isFailing);
     }
+  }
+
+  boolean hasObstacle() {
+    return !obstacle.isEmpty() || !archive.getFailure().isEmpty();
   }
 
   /** Returns what the standby waits for, or the empty string. */
   String describeWait() {
-    Standby standby = getRestore().getStandby();
-    if (standby.getPromotion() == Standby.Promotion.NONE || standby.getIsFinal()) {
-      return obstacle;
-    }
-    return (obstacle.isEmpty() ? "" : obstacle + "; ") + describePromotion(standby);
+    return Stream.of(obstacle, baseObstacle, archive.getFailure(), promotion.describeWait())
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
-  private String describePromotion(Standby standby) {
-    if (fenceNanos.isEmpty()) {
-      return "writing the fence";
-    }
-    if (isPrimaryStopped()) {
-      return "reading the end of the archive";
-    }
-    return standby.getPromotion() == Standby.Promotion.FENCED && primaryHasLease
-        ? "waiting until the primary has stopped serving, or its lease has ended in %d s"
-            .formatted(Math.ceilDiv(getRemainingLeaseMillis(), 1000))
-        : "waiting until the primary has stopped serving. If it is down and stays down, add --primary-stopped";
+  void close() {
+    archive.close();
+    promotion.close();
   }
 
-  private void createFence() {
-    long ownId = state.getHeader().getClusterId();
-    isFencing = true;
-    archive.callUntilSuccess(
-        repository -> {
-          ArchiveFiles files = repository.getArchive(primaryId);
-          return files.createFence(ownId)
-              ? Optional.of(files.readRecord(files.findLastSequence()))
-              : Optional.<ArchiveRecord>empty();
-        },
-        newest -> {
-          isFencing = false;
-          if (newest.isEmpty()) {
-            editStandby().clearPromotion().setRefusal("another standby of the primary is promoted");
-          } else {
-            fenceNanos = OptionalLong.of(context.loop().getMonotonicNanos());
-            primaryHasLease = newest.get().getRequiresLease();
-          }
-        });
-  }
-
-  private boolean isPrimaryStopped() {
-    Standby.Promotion promotion = getRestore().getStandby().getPromotion();
-    return fenceNanos.isPresent()
-        && (promotion == Standby.Promotion.PRIMARY_STOPPED
-            || (promotion == Standby.Promotion.FENCED
-                && primaryHasLease
-                && getRemainingLeaseMillis() <= 0));
-  }
-
-  private long getRemainingLeaseMillis() {
-    return ArchiveLease.PROMOTION_DELAY_MILLIS
-        - (context.loop().getMonotonicNanos() - fenceNanos.orElseThrow()) / 1_000_000;
-  }
-
-  /** The point is final if a read that began after the primary's stop finds nothing. */
-  private void readArchive(RestoreReport slowest) {
+  private void readArchive(RestoreReport slowest, boolean isFailing) {
     Restore restore = getRestore();
-    boolean isLastRead = isPrimaryStopped();
-    boolean searchesBase = isLastRead || millisSinceBaseSearch >= BASE_SEARCH_INTERVAL_MILLIS;
-    millisSinceBaseSearch = searchesBase ? 0 : millisSinceBaseSearch;
-    // A failure that lasts while this node reads the store is a damaged or expired file.
-    boolean isStuck =
-        searchesBase && !slowest.getFailure().isEmpty() && slowest.equals(searchedReport);
-    searchedReport = searchesBase ? slowest : searchedReport;
+    boolean isLastRead = promotion.isPrimaryStopped() && !isAtEnd;
+    boolean isSearchDue = millisSinceBaseSearch >= BASE_SEARCH_INTERVAL_MILLIS;
+    boolean searchesBase = isLastRead || isSearchDue;
+    // A failure that lasts while this node reads the store is a file that has expired since its
+    // check.
+    boolean isStuck = isSearchDue && isFailing && slowest.equals(failingReport);
+    if (isSearchDue) {
+      millisSinceBaseSearch = 0;
+      failingReport = isFailing ? slowest : null;
+    }
     long stuckSequence = isStuck ? slowest.getSequence() + 1 : Long.MAX_VALUE;
+    long writtenSequence = promotion.getPrimarySequence();
+    Map<String, ArchiveClient.Action> failedReads = Map.copyOf(failedReadByBackup);
     isReading = true;
     archive.callUntilSuccess(
-        repository -> readProgress(repository, restore, searchesBase, stuckSequence),
-        progress -> {
-          isReading = false;
-          if (!getRestore().getStandby().getIsFinal() && !applyProgress(progress) && isLastRead) {
-            editStandby().setIsFinal(true);
-          }
-          context.proposeChanges();
-        });
+        repository -> {
+          List<BackupId> ids = searchesBase ? repository.listNewestFirst(primaryId) : List.of();
+          // It is read first, so every record before its sequence has been written.
+          BackupManifest base = findNewestBase(repository, ids, failedReads);
+          long minWritten =
+              Math.max(writtenSequence, base == null ? 0 : base.getArchiveSequence() - 1);
+          return new Progress(
+              ArchiveScan.readRecords(repository.getArchive(primaryId), restore, minWritten),
+              base,
+              ids.isEmpty() ? 0 : ids.getFirst().checkpoint());
+        },
+        progress ->
+            followRecords(
+                progress.scan(),
+                (hasAdvanced, blockedSequence) -> {
+                  long firstUnloadable = Math.min(stuckSequence, blockedSequence);
+                  BackupManifest base = progress.base();
+                  if (base != null && leadsPast(base, firstUnloadable)) {
+                    checkBase(base, isLastRead && !hasAdvanced);
+                    return;
+                  }
+                  if (searchesBase && firstUnloadable != Long.MAX_VALUE) {
+                    promotion.requestBackup(progress.newestCheckpoint());
+                  }
+                  endRead(isLastRead && !hasAdvanced);
+                }));
   }
 
-  /** Blocks. A partition cannot load the record {@code stuckSequence}. */
-  private Progress readProgress(
-      BackupRepository repository, Restore restore, boolean searchesBase, long stuckSequence)
+  /** Blocks. */
+  private static @Nullable BackupManifest findNewestBase(
+      BackupRepository repository,
+      List<BackupId> ids,
+      Map<String, ArchiveClient.Action> failedReads)
       throws IOException {
-    ArchiveFiles files = repository.getArchive(primaryId);
-    // It is read first, so every record before its sequence has been written.
-    BackupManifest newestBase = searchesBase ? repository.findNewestBase(primaryId) : null;
-    long sequence = Math.max(restore.getLastSequence() + 1, restore.getFirstSequence());
-    ArchiveRecord last = null;
-    boolean hasGap = false;
-    for (int count = 0; count < MAX_RECORDS_PER_READ && !hasGap; sequence++) {
-      ArchiveRecord record;
+    for (BackupId id : ids) {
       try {
-        record = files.findRecord(sequence);
-      } catch (InvalidBackupException damage) {
-        hasGap = true;
-        break;
+        failedReads.getOrDefault(id.toString(), _ -> {}).run(repository);
+      } catch (InvalidBackupException problem) {
+        continue;
       }
-      if (record == null) {
-        break;
-      }
-      hasGap = !ArchiveFiles.isChainedFrom(record.getStartSequence(), restore.getFirstSequence());
-      if (!hasGap && record.getCut().getCheckpoint() >= restore.getCheckpoint()) {
-        last = record;
-        count++;
+      BackupManifest manifest = repository.getBackup(id).findValidManifest();
+      if (manifest != null && manifest.getArchiveSequence() != 0) {
+        return manifest;
       }
     }
-    if (newestBase == null
-        || newestBase.getArchiveSequence() <= restore.getFirstSequence()
-        || newestBase.getArchiveSequence()
-            <= Math.min(stuckSequence, last == null ? sequence : Long.MAX_VALUE)) {
-      return new Progress(last, null, List.of(), hasGap);
+    return null;
+  }
+
+  private boolean leadsPast(BackupManifest base, long unloadableSequence) {
+    return base.getArchiveSequence() > unloadableSequence
+        && base.getArchiveSequence() >= getRestore().getFirstSequence()
+        && !base.getId().equals(getRestore().getBackupId());
+  }
+
+  private interface FollowListener {
+    /** {@code blockedSequence} is the record that cannot be loaded, or {@link Long#MAX_VALUE}. */
+    void onFollowed(boolean hasAdvanced, long blockedSequence);
+  }
+
+  /** Reads the objects of the scan's records, and advances the point as far as they are intact. */
+  private void followRecords(ArchiveScan scan, FollowListener listener) {
+    List<ArchiveClient.Action> reads = new ArrayList<>();
+    List<Long> sequences = new ArrayList<>();
+    for (ArchiveRecord record : scan.records()) {
+      for (StoredObject object : Manifests.listObjects(record.getCut())) {
+        reads.add(repository -> repository.getArchive(primaryId).verifyObject(object));
+        sequences.add(record.getSequence());
+      }
     }
+    new FileCheck(
+            archive,
+            reads,
+            (problem, intactCount) -> {
+              long endSequence =
+                  problem.isEmpty() ? scan.endSequence() : sequences.get(intactCount);
+              String cause = problem.isEmpty() ? scan.obstacle() : problem;
+              obstacle =
+                  cause.isEmpty() ? "" : cause + ", so the standby waits for the next backup";
+              ArchiveRecord last =
+                  scan.records().reversed().stream()
+                      .filter(record ->
+                          record.getSequence() < endSequence
+                              && ArchiveScan.isPoint(record, getRestore()))
+                      .findFirst()
+                      .orElse(null);
+              if (last != null && !checkFeatureLevel(last.getCut())) {
+                endRead(false);
+                return;
+              }
+              if (last != null) {
+                RestorePoint.advanceTo(state.editHeader().getRestoreBuilder(), last);
+              }
+              baseObstacle = cause.isEmpty() ? "" : baseObstacle;
+              listener.onFollowed(last != null, cause.isEmpty() ? Long.MAX_VALUE : endSequence);
+            })
+        .startReads();
+  }
+
+  /** Reads all of {@code base}, because the partitions delete their state for it. */
+  private void checkBase(BackupManifest base, boolean isEndOtherwise) {
+    if (!checkFeatureLevel(base)) {
+      endRead(false);
+      return;
+    }
+    Restore restore = getRestore();
+    List<ArchiveClient.Action> reads =
+        Manifests.listObjects(base).stream()
+            .<ArchiveClient.Action>map(
+                object -> repository -> repository.getBackup(base.getId()).verifyObject(object))
+            .toList();
+    baseObstacle = "checking backup " + base.getId();
+    new FileCheck(
+            archive,
+            reads,
+            (problem, intactCount) -> {
+              if (problem.isEmpty()) {
+                archive.callUntilAnswered(
+                    repository -> readReplacement(repository, restore, base),
+                    replacement -> replacePoint(replacement, isEndOtherwise),
+                    this::rejectBase);
+              } else {
+                failedReadByBackup.put(base.getId(), reads.get(intactCount));
+                rejectBase(problem);
+              }
+            })
+        .startReads();
+  }
+
+  private void rejectBase(String problem) {
+    baseObstacle = problem;
+    endRead(false);
+  }
+
+  /** Blocks. The imported deployments cannot go back, so neither does the point. */
+  private Replacement readReplacement(
+      BackupRepository repository, Restore restore, BackupManifest base) throws IOException {
+    ArchiveRecord last =
+        restore.getLastSequence() >= base.getArchiveSequence()
+                && restore.getCheckpoint() >= base.getCheckpoint()
+            ? repository.getArchive(primaryId).findValidRecord(restore.getLastSequence())
+            : null;
     List<Deployment> summaries = new ArrayList<>();
-    for (StoredObject object : newestBase.getDeploymentsList()) {
-      new DeploymentObject(repository.getBackup(newestBase.getId()), object)
+    for (StoredObject object : last == null ? base.getDeploymentsList() : List.<StoredObject>of()) {
+      new DeploymentObject(repository.getBackup(base.getId()), object)
           .readDeployments()
           .forEach(entry -> summaries.add(Deployments.createSummary(entry)));
     }
-    return new Progress(
-        files.findLastRecord(newestBase, Long.MAX_VALUE), newestBase, summaries, false);
+    return new Replacement(new RestorePoint(base, last), summaries);
   }
 
-  /** Returns false if the archive has nothing that the standby could ever load. */
-  private boolean applyProgress(Progress progress) {
-    BackupManifest base = progress.base();
-    ArchiveRecord last = progress.last();
-    BackupManifest cut = last == null ? base : last.getCut();
-    if (cut == null) {
-      if (progress.hasGap() && obstacle.isEmpty()) {
-        obstacle = "the archive has stopped or has a gap, so the standby waits for the next backup";
-      }
-      return false;
+  private void replacePoint(Replacement replacement, boolean isEndOtherwise) {
+    if (replacement.point().last() == null
+        && !context.deployments().isPrefixOf(replacement.summaries())) {
+      baseObstacle =
+          "the primary has lost deployments that the standby has; replace the standby by a new one";
+      endRead(isEndOtherwise);
+      return;
     }
-    if (cut.getFeatureLevel() > state.getHeader().getFeatureLevel()) {
+    Restore.Builder restore = replacement.point().copyTo(state.editHeader().getRestoreBuilder());
+    restore.setBaseNumber(restore.getBaseNumber() + 1).getStandbyBuilder().clearLoadedMillis();
+    onBaseReplaced.run();
+    context.proposeChanges();
+  }
+
+  /** Returns false, and records the obstacle, if the standby cannot load {@code cut} yet. */
+  private boolean checkFeatureLevel(BackupManifest cut) {
+    boolean isSupported = cut.getFeatureLevel() <= state.getHeader().getFeatureLevel();
+    if (!isSupported) {
       obstacle =
           "the primary has feature level %d; upgrade and finalize the standby"
               .formatted(cut.getFeatureLevel());
-      return true;
     }
-    if (base != null && !context.deployments().isPrefixOf(progress.summaries())) {
-      obstacle =
-          "the primary has lost deployments that the standby has; replace the standby by a new one";
-      return false;
-    }
-    obstacle = "";
-    Restore.Builder restore = state.editHeader().getRestoreBuilder();
-    if (base == null) {
-      RestorePoint.advanceTo(restore, requireNonNull(last));
-    } else {
-      restore.getStandbyBuilder().clearIsSealed();
-      new RestorePoint(base, last).copyTo(restore);
-      restore.setBaseNumber(restore.getBaseNumber() + 1).getStandbyBuilder().clearLoadedMillis();
-      onBaseReplaced.run();
-    }
-    return true;
+    return isSupported;
+  }
+
+  private void endRead(boolean hasReachedEnd) {
+    isReading = false;
+    millisSinceRead = 0;
+    isAtEnd |= hasReachedEnd;
+    context.proposeChanges();
   }
 
   private Restore getRestore() {

@@ -25,6 +25,8 @@ import io.tierflow.gateway.routing.CoreContext;
 import io.tierflow.gateway.routing.PartitionChannel;
 import io.tierflow.gateway.routing.RequestRouter;
 import io.tierflow.gateway.routing.RoutingFailures;
+import io.tierflow.protocol.Fencing;
+import io.tierflow.protocol.schema.BackupState;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Lease;
@@ -124,9 +126,15 @@ public final class GatewayCore {
    */
   public @Nullable CallResult findClusterRefusal() {
     CallResult refusal = RoutingFailures.findClusterRefusal(routingMetadata);
-    boolean lacksLease =
-        routingMetadata.getBackups().getArchive().getRequiresLease() && !hasLease.getAsBoolean();
-    return refusal == null && lacksLease ? RoutingFailures.NO_LEASE : refusal;
+    return refusal == null && lacksLease() ? RoutingFailures.NO_LEASE : refusal;
+  }
+
+  /** Whether this node must not serve until it has read the log archive's store again. */
+  public boolean lacksLease() {
+    BackupState backups = routingMetadata.getBackups();
+    return Fencing.requiresLease(backups)
+        && backups.getSuccessorClusterId() == 0
+        && !hasLease.getAsBoolean();
   }
 
   public SearchCalls getSearchCalls() {

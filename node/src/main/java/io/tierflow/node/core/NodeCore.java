@@ -18,6 +18,7 @@ import io.tierflow.node.replica.ReplicaLoops;
 import io.tierflow.node.status.ClusterHealthTracker;
 import io.tierflow.node.status.StatusCollector;
 import io.tierflow.partition.host.PartitionObserver;
+import io.tierflow.protocol.Fencing;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.Envelope;
@@ -468,6 +469,8 @@ public final class NodeCore implements Network.Listener {
             .setIndexStall(indexStallSource.get())
             .setWarmingUp(warmingUp)
             .setFeatureLevel(gateway.getFeatureLevel())
+            .setLacksLease(
+                gateway.getFeatureLevel() >= Fencing.FEATURE_LEVEL && gateway.lacksLease())
             .setStopping(gateway.isJobDeliveryStopped())
             .setHealth(healthMonitor.getHealth())
             .setDelayNanos(healthMonitor.getDelayNanos())

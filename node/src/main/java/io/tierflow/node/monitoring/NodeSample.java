@@ -35,6 +35,7 @@ record NodeSample(
     boolean isRecordedMember,
     boolean warmingUp,
     boolean isDiskStalled,
+    boolean lacksLease,
     NodeHealth health,
     long delayNanos) {
 
@@ -73,6 +74,7 @@ record NodeSample(
         core.isRecordedMember(),
         core.isWarmingUp(),
         core.getControlPlane().isDiskStalled(),
+        core.getGateway().lacksLease(),
         core.getHealthMonitor().getHealth(),
         core.getHealthMonitor().getDelayNanos());
   }

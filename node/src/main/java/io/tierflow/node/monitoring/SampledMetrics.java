@@ -175,6 +175,9 @@ final class SampledMetrics {
               ? restore.getStandby().getLoadedMillis() / 1e3
               : -1;
         });
+    addGauge("restoring", node -> Restores.isPausing(node.metadata().getRestore()) ? 1 : 0);
+    addGauge("lease.missing", node -> node.lacksLease() ? 1 : 0);
+    addGauge("fenced", node -> node.metadata().getBackups().getSuccessorClusterId() == 0 ? 0 : 1);
     addGauge(
         "backup.failed",
         node ->

@@ -95,6 +95,7 @@ public final class StatusDocument {
     LinkProblems.findProblems(statusByNodeId.values()).forEach(problems::add);
     ClockProblems.findProblems(view.getNodesList()).forEach(problems::add);
     StuckWorkProblems.findProblems(view).forEach(problems::add);
+    FencingProblems.findProblems(view).forEach(problems::add);
     root.set("operations", renderOperations());
     root.set("catchUp", catchUps);
     root.set("problems", problems);

@@ -1,7 +1,9 @@
 package io.tierflow.node.status;
 
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.Restore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +34,11 @@ public final class StuckWorkProblems {
                 node -> Math.min(nowMillis - watermarkMillis, node.getTraffic().getUptimeMillis()))
             .max()
             .orElse(0);
-    if (lagMillis > MAX_WATERMARK_LAG_MILLIS) {
+    // A restore resets the watermark, which advances again after the finish.
+    Restore restore = view.getMetadata().getRestore();
+    if (lagMillis > MAX_WATERMARK_LAG_MILLIS
+        && !Restores.isPausing(restore)
+        && Math.abs(nowMillis - restore.getFinishMillis()) > MAX_WATERMARK_LAG_MILLIS) {
       List<Integer> holderIds =
           engines.stream()
               .filter(engine ->

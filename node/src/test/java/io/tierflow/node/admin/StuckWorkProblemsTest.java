@@ -6,6 +6,7 @@ import io.tierflow.node.status.StatusDocument;
 import io.tierflow.node.status.StuckWorkProblems;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.Restore;
 import org.junit.jupiter.api.Test;
 
 class StuckWorkProblemsTest {
@@ -24,6 +25,19 @@ class StuckWorkProblemsTest {
   void acceptsTheUsualLagAndThatAfterAFullStop() {
     assertThat(StuckWorkProblems.findProblems(createView(20_000, HOUR_MILLIS).build())).isEmpty();
     assertThat(StuckWorkProblems.findProblems(createView(HOUR_MILLIS, 20_000).build())).isEmpty();
+  }
+
+  @Test
+  void standbyHasNoWatermarkToAdvance() {
+    ClusterView.Builder view = createView(HOUR_MILLIS, HOUR_MILLIS);
+    Restore.Builder restore =
+        view.getMetadataBuilder().getRestoreBuilder().setPhase(Restore.Phase.LOADING);
+    assertThat(StuckWorkProblems.findProblems(view.build())).isEmpty();
+
+    restore.setPhase(Restore.Phase.FINISHED).setFinishMillis(NOW_MILLIS - 5_000);
+    assertThat(StuckWorkProblems.findProblems(view.build())).isEmpty();
+    restore.setFinishMillis(NOW_MILLIS - HOUR_MILLIS);
+    assertThat(StuckWorkProblems.findProblems(view.build())).hasSize(1);
   }
 
   @Test

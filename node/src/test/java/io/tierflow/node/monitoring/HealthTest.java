@@ -105,6 +105,7 @@ class HealthTest {
         true,
         false,
         isDiskStalled,
+        false,
         NodeHealth.HEALTHY,
         0);
   }

@@ -1,5 +1,6 @@
 package io.tierflow.partition.backup;
 
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.schema.PartitionBackup;
@@ -33,7 +34,8 @@ final class BackupAttempt {
     // Terms repeat after the restore of a disk, so they would not keep the objects apart.
     attemptId = context.random().nextLong();
     archive =
-        state.environment.archives.openClient(context.loop(), backup.getSettings().getLocation());
+        state.environment.archives.openClient(
+            context.loop(), backup.getSettings().getLocation(), ArchiveAccess.Purpose.BACKUP);
     includesDefinitions = state.counters.retainsDefinitions;
     ObjectWriter writer =
         new ObjectWriter(

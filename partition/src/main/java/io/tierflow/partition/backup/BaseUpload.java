@@ -119,7 +119,7 @@ final class BaseUpload {
     KeyRange range = remainingRanges.getFirst();
     int maxBytes = state.environment.settings.getBackupObjectBytes();
     reservation =
-        state.environment.archiveBudget.reserveBytes(
+        state.environment.backupBudget.reserveBytes(
             maxBytes,
             () -> readInBackground(() -> readPage(reader, range, maxBytes), this::storePage));
   }

@@ -3,6 +3,7 @@ package io.tierflow.partition.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.ArchiveFiles;
 import io.tierflow.archive.schema.ArchiveRecord;
@@ -11,21 +12,25 @@ import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.StoredObject;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.partition.command.PartitionState;
+import io.tierflow.partition.commit.PartitionCounters;
 import io.tierflow.partition.commit.SlotDirectory;
 import io.tierflow.partition.host.ByteBudget;
 import io.tierflow.protocol.schema.ArchiveReport;
 import io.tierflow.protocol.schema.ArchiveState;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.LoopContext;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a partition's log from the archive's last record to the end of one cut. */
@@ -66,7 +71,9 @@ final class CutUpload {
     LoopContext context = state.environment.context;
     archive =
         state.environment.archives.openClient(
-            context.loop(), metadata.getBackups().getSchedule().getSettings().getLocation());
+            context.loop(),
+            metadata.getBackups().getSchedule().getSettings().getLocation(),
+            ArchiveAccess.Purpose.LOG);
     String name =
         "partition-"
             + state.getPartitionId()
@@ -87,13 +94,31 @@ final class CutUpload {
   void start() {
     if (startsChain()) {
       archive.callUntilSuccess(
-          ArchiveClient.toCall(repository -> repository.getArchive(clusterId).requireMarker()),
+          ArchiveClient.toCall(
+              repository -> repository.getArchive(clusterId).requireMarker(chain.getStoreId())),
           _ -> state.pipeline.runAfterApply(this::readStorePosition));
     } else {
       archive.callUntilSuccess(
-          repository -> repository.getArchive(clusterId).readRecord(chain.getSequence()),
-          record -> beginScan(findPosition(record)));
+          repository -> findLastRecord(repository.getArchive(clusterId)),
+          last ->
+              last.ifPresentOrElse(
+                  record -> beginScan(findPosition(record)),
+                  () ->
+                      endUpload(
+                          ArchiveReport.newBuilder()
+                              .setGapReason(
+                                  "record %d is missing or damaged"
+                                      .formatted(chain.getSequence())))));
     }
+  }
+
+  /** Blocks. Returns nothing only if the archive's own store has no valid one. */
+  private Optional<ArchiveRecord> findLastRecord(ArchiveFiles files) throws IOException {
+    ArchiveRecord record = files.findValidRecord(chain.getSequence());
+    if (record == null) {
+      files.requireMarker(chain.getStoreId());
+    }
+    return Optional.ofNullable(record);
   }
 
   /** Continues once further entries have committed. */
@@ -162,7 +187,14 @@ final class CutUpload {
     state.runInBackground(
         () -> {
           try (KeyValueStore.Snapshot snapshot = store.createSnapshot()) {
+            PartitionHeader header =
+                Records.parseRecord(
+                    PartitionHeader.parser(),
+                    Objects.requireNonNullElse(
+                        snapshot.get(PartitionCounters.STORAGE_KEY), ByteString.EMPTY));
+            // The snapshot can follow the cut, which is harmless only for the lease.
             return createPosition(StoreRecords.readAppliedState(snapshot).getIndex() + 1)
+                .setHeader(PartitionHeader.newBuilder().setRequiresLease(header.getRequiresLease()))
                 .setDirectory(
                     Records.parseRecord(
                         SlotDirectoryRecord.parser(),

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Reads every object that a partition will load, and stores nothing. */
 final class RestoreCheck {
+  private static final int STORE_OUTAGE_LEVEL = 5;
+
   private final ArchiveClient archive;
   private final StepQueue steps;
   private final long lastSequence;
@@ -48,13 +50,14 @@ final class RestoreCheck {
     }
   }
 
-  /** The failure refuses the restore. */
-  void describeProgress(RestoreReport.Builder report) {
+  /** The failure refuses the restore, unlike an outage. */
+  void describeProgress(RestoreReport.Builder report, int featureLevel) {
     steps.describeProgress(position, report);
     report
         .setIsChecked(hasPassed())
         .setSequence(position.getSequence())
-        .setFailure(archive.getRetriedFailure());
+        .setFailure(archive.getPermanentFailure())
+        .setStoreOutage(featureLevel >= STORE_OUTAGE_LEVEL ? archive.getFailure() : "");
   }
 
   void close() {

@@ -3,6 +3,7 @@ package io.tierflow.partition.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.RestorePlan;
 import io.tierflow.archive.schema.RestoreRecord;
@@ -140,7 +141,7 @@ final class SlotLoader {
       if (hasOwnRecords) {
         report.setFailure(Restores.NOT_EMPTY_REASON);
       } else if (check != null) {
-        check.describeProgress(report);
+        check.describeProgress(report, state.environment.metadata.getFeatureLevel());
       }
       return report.build();
     }
@@ -179,7 +180,7 @@ final class SlotLoader {
 
   private ArchiveClient openArchive(Restore restore) {
     return state.environment.archives.openClient(
-        state.environment.context.loop(), restore.getLocation());
+        state.environment.context.loop(), restore.getLocation(), ArchiveAccess.Purpose.LOG);
   }
 
   private void beginLoad(Restore restore) {

@@ -42,11 +42,11 @@ public final class PartitionEnvironment {
   /** All partitions install each deployment, so they would otherwise hold one copy each. */
   public final ByteBudget installationBudget = new ByteBudget(Limits.MAX_PAYLOAD_BYTES);
 
-  /**
-   * For the objects of a backup's bases and of the archive, and those that a restore has not
-   * applied yet.
-   */
+  /** For the objects of the archive, and those that a restore has not applied yet. */
   public final ByteBudget archiveBudget = new ByteBudget(16 << 20);
+
+  /** For the objects of a backup's bases, whose store may hang while that of the archive works. */
+  public final ByteBudget backupBudget = new ByteBudget(16 << 20);
 
   public final IndexTracker indexTracker;
 

@@ -1,0 +1,13 @@
+# Without its first record, the whole archive was omitted
+
+**Found by** an independent test of 0.4.0.
+
+**Symptom.** `verify` and `restore` succeeded with the backup alone.
+
+**Cause.** Any log that began after a backup's first record counted as expired.
+
+**Fix.** It counts as expired only if it begins where an expiry ends: at the first record of a later backup, or one before. Otherwise the record is named as missing.
+
+**Cost.** While an expiry is half done, `--time` in the expired span is refused. `--backup` alone works.
+
+**Test.** `BackupRepositoryTest.missingFirstRecordIsNotTakenForAnExpiredOne`.

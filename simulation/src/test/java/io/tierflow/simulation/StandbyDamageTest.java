@@ -1,0 +1,188 @@
+package io.tierflow.simulation;
+
+import static io.tierflow.simulation.BackupCutTest.readValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.BackupSchedule;
+import io.tierflow.protocol.schema.BackupSettings;
+import io.tierflow.protocol.schema.Standby;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.SimulatedArchive;
+import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever file is damaged or has expired, a standby keeps a point that it can serve. */
+@Tag("simulation")
+class StandbyDamageTest {
+  private static final BackupSettings KEEP_ONE =
+      BackupScenario.SETTINGS.toBuilder().setKeepCount(1).build();
+
+  private final Scenario scenario =
+      new Scenario(1, ClusterSettings.createDefault(1, 2).withReplicationFactor(1));
+  private final ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
+  private final long instanceKey = scenario.createRegister();
+  private final SimulatedArchive standbyStore =
+      archive
+          .startStandby(ClusterSettings.createDefault(1, 3).withReplicationFactor(1))
+          .getArchive();
+
+  StandbyDamageTest() {
+    ArchiveTest.writeValues(archive, instanceKey, 1, 1);
+    archive.waitForStandby(archive.waitForPoint());
+  }
+
+  @Test
+  void failoverServesThePointBeforeADamagedObject() {
+    writeDamagedValue(2);
+    standbyStore.failCalls(_ -> false);
+    scenario.runForMillis(3_000);
+    archive.stopPrimary();
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  @Test
+  void plannedSwitchIsRefusedBeforeAKnownDamage() {
+    writeDamagedValue(2);
+    standbyStore.failCalls(_ -> false);
+    scenario.runForMillis(3_000);
+
+    assertThat(archive.startPromotion(Standby.Promotion.PLANNED).getErrorMessage())
+        .contains("is damaged");
+  }
+
+  /** The record is the last one, which has the seal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plannedSwitchGetsABackupForAFileThatFailsAfterTheFence(boolean losesRecord) {
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.startPromotion(Standby.Promotion.PLANNED);
+    standbyStore.failCalls(
+        name -> (name.contains("/records/") && isFenced()) || name.contains("/log/"));
+    scenario.cluster.waitUntil(
+        "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
+    if (losesRecord) {
+      standbyStore
+          .getContents()
+          .remove(
+              standbyStore.getContents().descendingKeySet().stream()
+                  .filter(name -> name.contains("/records/"))
+                  .findFirst()
+                  .orElseThrow());
+    } else {
+      archive.damageObject(ArchiveTest.LOG_OBJECTS);
+    }
+    standbyStore.failCalls(_ -> false);
+
+    assertThat(archive.waitForPromotion().getStandby().getIsSealed()).isTrue();
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  /** Only the first read of each object succeeds, so the partitions lag behind the point. */
+  @Test
+  void plannedSwitchPassesALogThatExpiresAfterItsCheck() {
+    List<String> checkedNames = new ArrayList<>();
+    standbyStore.failCalls(
+        name -> name.endsWith("-log") && (checkedNames.contains(name) || !checkedNames.add(name)));
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    scenario.runForMillis(500);
+    archive.startPromotion(Standby.Promotion.PLANNED);
+    scenario.cluster.waitUntil(
+        "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
+    archive.backUpPrimary(KEEP_ONE);
+    scenario.runForMillis(2_000);
+    standbyStore.failCalls(_ -> false);
+
+    assertThat(archive.waitForPromotion().getStandby().getIsSealed()).isTrue();
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void standbyReloadsABackupThatADeploymentHasFollowed() {
+    List<String> checkedNames = new ArrayList<>();
+    standbyStore.failCalls(
+        name -> name.endsWith("-log") && (checkedNames.contains(name) || !checkedNames.add(name)));
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.waitForPoint();
+    archive.backUpPrimary(KEEP_ONE);
+    deployVersion();
+    archive.waitForPoint();
+    standbyStore.failCalls(_ -> false);
+    scenario.runForMillis(3_000);
+    archive.stopPrimary();
+
+    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
+        .isEqualTo(1);
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void standbyPassesADamagedDeploymentWithTheNextBackup() {
+    standbyStore.failCalls(_ -> true);
+    deployVersion();
+    archive.waitForPoint();
+    archive.damageObject(name -> name.startsWith("archives/") && name.contains("/deployments-"));
+    standbyStore.failCalls(_ -> false);
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    archive.waitForStandby(archive.waitForPoint());
+
+    assertThat(archive.promoteStandby(Standby.Promotion.PLANNED).getDeploymentCount())
+        .isEqualTo(scenario.cluster.getNewestMetadata().getDeploymentCount());
+  }
+
+  @Test
+  void standbyKeepsItsStateIfTheBackupAfterAGapIsDamaged() {
+    standbyStore.failCalls(_ -> true);
+    archive.setSchedule(BackupSchedule.newBuilder());
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.startArchive(ArchiveScenario.createSchedule().setSettings(KEEP_ONE));
+    archive.damageObject(name -> name.endsWith("-base"));
+    standbyStore.failCalls(_ -> false);
+    scenario.runForMillis(25_000);
+    archive.stopPrimary();
+
+    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber()).isZero();
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifests/", "/records/"})
+  void failoverIgnoresADamagedFileThatItDoesNotNeed(String namePart) {
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    archive.waitForPoint();
+    archive.stopPrimary();
+    archive.backups.getCluster().runFor(Duration.ofSeconds(2));
+    archive.damageObject(name -> name.contains(namePart));
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  /** Leaves the standby cut off from the store. */
+  private void writeDamagedValue(int value) {
+    standbyStore.failCalls(_ -> true);
+    ArchiveTest.writeValues(archive, instanceKey, value, value);
+    archive.waitForPoint();
+    archive.damageObject(ArchiveTest.LOG_OBJECTS);
+  }
+
+  private void deployVersion() {
+    BackupScenario.submitOperation(
+        scenario.cluster,
+        Commands.deployModel("register", Commands.readModel("register") + "<!-- new -->")
+            .toBuilder());
+  }
+
+  private boolean isFenced() {
+    return scenario.cluster.getNewestMetadata().getBackups().getSuccessorClusterId() != 0;
+  }
+}
