@@ -25,8 +25,11 @@ import java.util.List;
  * at least two bytes. That saves about as much as compressing the record would.
  */
 public final class RecordWriter {
-  /** The feature level that last changed a layout. See {@link #getVersion}. */
-  public static final int NEWEST_VERSION = 4;
+  /**
+   * The highest feature level, even if that changes no layout: the next release marks its records
+   * with this level until the upgrade is finalized. See {@link #getVersion}.
+   */
+  public static final int NEWEST_VERSION = 5;
 
   static final int MARKER_BYTES = 2;
   public static final int MAX_VARINT_BYTES = 10;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.UnknownFormatException;
 import java.util.Arrays;
 import java.util.List;
@@ -129,6 +130,11 @@ class RecordCodingTest {
           .isEqualTo(writer.getVersion())
           .isEqualTo(Math.min(level, RecordWriter.NEWEST_VERSION));
     }
+  }
+
+  @Test
+  void readsWhatTheNextReleaseWritesAtThisLevel() {
+    assertThat(RecordWriter.NEWEST_VERSION).isEqualTo(FeatureLevels.SUPPORTED.getMax());
   }
 
   @Test
