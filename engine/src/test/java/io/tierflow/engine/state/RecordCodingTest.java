@@ -139,11 +139,12 @@ class RecordCodingTest {
 
   @Test
   void refusesAnUnknownVersion() {
-    RecordSection record = new RecordSection(new byte[] {(byte) 0x85, 0, 7}, 0, 3);
+    int version = RecordWriter.NEWEST_VERSION + 1;
+    RecordSection record = new RecordSection(new byte[] {(byte) (0x80 | version), 0, 7}, 0, 3);
 
     assertThatThrownBy(() -> new RecordReader(record))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 5");
+        .hasMessageContaining("version " + version);
   }
 
   @Test
