@@ -32,3 +32,6 @@ Any slower one would have expired again and again, and never reached the highest
 
 Each partition has its own window, so one without a leader delays no other. The price is that one with few events gets ahead, and a restart repeats those.
 During a backlog the stream sends cursors without a time.
+
+Windows alone changed nothing for a backlog of 140,000 events: 65,700 of 65,700 were still repeated. The reader's queue of 2 MiB of pages holds about that many, and a cursor
+followed only a whole batch. A batch is now sorted by checkpoint, and each of its responses has a cursor.

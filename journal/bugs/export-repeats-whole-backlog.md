@@ -5,4 +5,4 @@
 - **Cause:** A backlog was read slot by slot, so the cursor advanced only at its end.
 - **Fix:** It is read in [windows of two checkpoints](../event-gaps.md#windows).
 - **Cost:** Two seeks per window for each slot with events in it. Feature level 5.
-- **Test:** `EventSimulationTest.cursorAdvancesDuringABacklog`.
+- **Test:** `EventSimulationTest.cursorAdvancesDuringABacklog`, `EventReaderTest.cursorFollowsTheResponsesOfALargeBatch`.

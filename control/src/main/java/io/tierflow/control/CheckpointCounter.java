@@ -46,7 +46,14 @@ final class CheckpointCounter {
             .mapToLong(group -> statistics.getReport(group.getGroupId()).getCheckpoint())
             .reduce(state.getHeader().getCheckpoint(), Math::max);
     Metadata.Builder header = state.editHeader();
-    header.setCheckpoint(highestCheckpoint + 1).setCheckpointTimeMillis(loop.getWallClockMillis());
+    // This node's own clock may be the wrong one, so it applies only before any other time.
+    long continuedMillis =
+        header.getCheckpointTimeMillis() == 0
+            ? loop.getWallClockMillis()
+            : header.getCheckpointTimeMillis() + millisSinceRaise;
+    header
+        .setCheckpoint(highestCheckpoint + 1)
+        .setCheckpointTimeMillis(agreedClock.get().orElse(continuedMillis));
     findSkipTime()
         .ifPresent(nowMillis -> {
           header.setCheckpoint(

@@ -171,6 +171,21 @@ class HistoryRulesTest {
     assertThat(getHistory().getConsumers(0).getAdvanceMillis()).isEqualTo(20_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7200000", "-7200000"})
+  void clockErrorShortensNoRetention(long errorMillis) {
+    runCheckpoints(CHECKPOINTS_PER_HOUR / 2, 100);
+
+    for (long stepMillis : List.of(errorMillis, -errorMillis)) {
+      state
+          .editHeader()
+          .setCheckpointTimeMillis(state.getHeader().getCheckpointTimeMillis() + stepMillis);
+      runCheckpoints(2, 100);
+    }
+
+    assertThat(getHistory().getDeletedCheckpoint()).isZero();
+  }
+
   @Test
   void clockThatWasAheadKeepsNoSegment() {
     state.editHeader().setCheckpointTimeMillis(Duration.ofDays(400).toMillis());

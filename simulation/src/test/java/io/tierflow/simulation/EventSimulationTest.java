@@ -269,6 +269,19 @@ class EventSimulationTest {
   }
 
   @Test
+  void timeOfACheckpointIgnoresTheWrongClockOfTheControlLeader() {
+    Scenario scenario = new Scenario(14, 3, 1);
+    scenario.runForMillis(10_000);
+    long startMillis = scenario.cluster.getNewestMetadata().getCheckpointTimeMillis();
+
+    scenario.getLeader(Scenario.CONTROL_GROUP_ID).getClock().stepSystemClock(7_200_000);
+    scenario.runForMillis(660_000);
+
+    assertThat(scenario.cluster.getNewestMetadata().getCheckpointTimeMillis() - startMillis)
+        .isBetween(650_000L, 670_000L);
+  }
+
+  @Test
   void deletionOfALaggingConsumerFreesItsEventsAcrossLeaderChanges() {
     Scenario scenario = new Scenario(9, 3, 2);
     observeEvents(scenario, HistorySettings.newBuilder().setEventRetentionMillis(1));

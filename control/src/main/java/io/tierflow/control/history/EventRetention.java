@@ -26,12 +26,17 @@ public final class EventRetention {
 
   private static final int MAX_SEGMENT_COUNT = 24;
 
+  /** A larger step between two checkpoints is a downtime or a clock error, and ages no event. */
+  private static final long MAX_COUNTED_STEP_MILLIS = 60_000;
+
   private final ClusterState state;
   private final Map<Integer, GroupReport> lastReportByPartition = new HashMap<>();
   private long unrecordedBytes;
+  private long lastTimeMillis;
 
   public EventRetention(ClusterState state) {
     this.state = state;
+    this.lastTimeMillis = state.getHeader().getCheckpointTimeMillis();
   }
 
   /**
@@ -78,9 +83,14 @@ public final class EventRetention {
     HistorySettings settings = history.getSettings();
     long nowMillis = state.getHeader().getCheckpointTimeMillis();
     List<EventSegment> segments = new ArrayList<>(history.getSegmentsList());
+    long stepMillis = nowMillis - lastTimeMillis;
+    long shiftMillis = stepMillis < 0 || stepMillis > MAX_COUNTED_STEP_MILLIS ? stepMillis : 0;
+    lastTimeMillis = nowMillis;
     // A time in the future is from a wrong clock, and must not keep its segment.
     segments.replaceAll(segment ->
-        segment.toBuilder().setTimeMillis(Math.min(segment.getTimeMillis(), nowMillis)).build());
+        segment.toBuilder()
+            .setTimeMillis(Math.min(segment.getTimeMillis() + shiftMillis, nowMillis))
+            .build());
     boolean isDiskNearlyFull = state.getMembers().stream().anyMatch(Member::getDiskNearlyFull);
     updateOpenSegment(segments, settings, nowMillis, isDiskNearlyFull);
     long maxTimeMillis =

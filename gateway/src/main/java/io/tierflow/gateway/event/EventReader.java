@@ -183,6 +183,7 @@ public final class EventReader {
     if (progress.hasUndonePage()) {
       // A later event would replace the id that reveals the restore, before the gap is written.
       queuedPages.clear();
+      resolved = sentResolved;
       openGap(createGapAtCursor(Gap.Cause.RESTORED).setHasUndoneEvent(true));
       return;
     }
@@ -320,10 +321,7 @@ public final class EventReader {
     readers.context.loop().schedule(MILLISECONDS.toNanos(INTERVAL_MILLIS), this::onTick);
     refreshes.removeIf(refresh -> refresh.deadlineMillis() <= getNowMillis());
     continueAfterGap();
-    if (progress != null && hasProgressed) {
-      hasProgressed = false;
-      minimum = progress.computeMinimum();
-    }
+    updateMinimum();
     detectRestart();
     if (progress != null && restartCheckpoint > 0) {
       openRestartGapIfReached();
@@ -335,14 +333,28 @@ public final class EventReader {
     sendQueries();
   }
 
+  private void updateMinimum() {
+    if (progress != null && hasProgressed) {
+      hasProgressed = false;
+      minimum = progress.computeMinimum();
+    }
+  }
+
   private void sendBatch() {
-    boolean isResolvedNew = !resolved.equals(sentResolved);
+    if (minimum.getTimeMillis() == 0 || queuedBytes >= MAX_QUEUED_BYTES) {
+      // A tick can span many windows of a backlog.
+      updateMinimum();
+      advanceResolved();
+    }
+    Resolved previous = sentResolved;
+    boolean isResolvedNew = !resolved.equals(previous);
     sentResolved = resolved;
     if (queuedGap == null && queuedPages.isEmpty() && queuedCallbacks.isEmpty() && !isResolvedNew) {
       return;
     }
     EventBatch batch =
-        new EventBatch(queuedGap, queuedPages, isResolvedNew ? resolved : null, queuedCallbacks);
+        new EventBatch(
+            queuedGap, queuedPages, isResolvedNew ? resolved : null, previous, queuedCallbacks);
     for (StoredPage page : queuedPages) {
       maxSentCheckpoint = Math.max(maxSentCheckpoint, page.getPosition().getCheckpoint());
     }
@@ -365,6 +377,7 @@ public final class EventReader {
     if (progress == null) {
       return;
     }
+    detectRestart();
     long checkpoint = Math.min(minimum.getCheckpoint(), getClosedCheckpoint());
     if (restartCheckpoint == 0 && minimum.getTimeMillis() > 0) {
       long timeMillis = minimum.getTimeMillis();

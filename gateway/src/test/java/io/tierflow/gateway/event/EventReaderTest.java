@@ -3,21 +3,58 @@ package io.tierflow.gateway.event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.Resolved;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.EventPage;
 import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
+import io.tierflow.protocol.schema.StoredPage;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EventReaderTest {
+  @Test
+  void cursorFollowsTheResponsesOfALargeBatch() {
+    List<StoredPage> pages = new ArrayList<>();
+    Event event = Event.newBuilder().setInstanceKey(1).setProcessId("x".repeat(100_000)).build();
+    for (int slot = 0; slot < 3; slot++) {
+      for (int checkpoint = 11; checkpoint <= 20; checkpoint++) {
+        pages.add(
+            EventPages.createPage(
+                EventPages.createKey(slot, checkpoint, 1),
+                EventPage.newBuilder().addEvents(event).build().toByteString()));
+      }
+    }
+    List<Long> cursors = new ArrayList<>(List.of(10L));
+
+    new EventBatch(null, pages, createResolved(18), createResolved(10), List.of())
+        .decodeResponses()
+        .forEachRemaining(response -> {
+          assertThat(response.getEventsList())
+              .allMatch(sent -> sent.getCheckpoint() > cursors.getLast());
+          if (response.hasResolved()) {
+            cursors.add(response.getResolved().getCursor().getCheckpoint());
+          }
+        });
+
+    assertThat(cursors).isSorted().contains(11L, 14L, 17L).endsWith(18L);
+  }
+
+  private static Resolved createResolved(long checkpoint) {
+    return Resolved.newBuilder().setCursor(Cursor.newBuilder().setCheckpoint(checkpoint)).build();
+  }
+
   @ParameterizedTest
   @CsvSource({"NONE, 0, false", "LOADED, 3, false", "NONE, 1, true", "FINISHED, 0, true"})
   void cursorOfAnotherClusterIsRefusedOnlyOnceNoRestoreCanRelateIt(
