@@ -39,6 +39,13 @@
       <version>${kafka.version}</version>
     </dependency>
     <dependency>
+      <!-- kafka-clients needs it for SASL/OAUTHBEARER, and does not declare it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.tierflow</groupId>
       <artifactId>tierflow-history</artifactId>
       <version>${project.version}</version>

@@ -3,7 +3,7 @@ package io.tierflow.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.CallOptions;
-import io.grpc.Channel;
+import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.ClientCalls;
 import io.tierflow.export.DefaultStateFiles;
@@ -131,7 +131,7 @@ final class ExportCommand implements Callable<Integer> {
   /** Unlike the other commands, an export retries after every failure that a stream survives. */
   private static Metadata fetchMetadata(AdminClient client) throws IOException {
     IOException failure = new IOException("No node has joined a cluster yet");
-    for (Channel channel : client.openChannels()) {
+    for (ManagedChannel channel : client.openChannels()) {
       try {
         Metadata metadata =
             ClientCalls.blockingV2UnaryCall(
@@ -146,6 +146,8 @@ final class ExportCommand implements Callable<Integer> {
       } catch (StatusException e) {
         failure = GrpcEventSource.requireTransientFailure(e);
       }
+      // Behind a load balancer, only a new connection can reach another node.
+      channel.enterIdle();
     }
     throw failure;
   }

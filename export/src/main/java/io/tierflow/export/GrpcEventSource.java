@@ -3,9 +3,10 @@ package io.tierflow.export;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
-import io.grpc.Channel;
+import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +53,11 @@ public final class GrpcEventSource implements EventSource {
           Status.Code.UNAUTHENTICATED,
           Status.Code.UNIMPLEMENTED);
 
-  private final List<? extends Channel> channels;
+  private final List<ManagedChannel> channels;
   private int channelIndex;
 
   /** The caller closes {@code channels}, which carry the credentials. */
-  public GrpcEventSource(List<? extends Channel> channels) {
+  public GrpcEventSource(List<ManagedChannel> channels) {
     this.channels = List.copyOf(channels);
     this.channelIndex = channels.size() - 1;
   }
@@ -64,6 +66,7 @@ public final class GrpcEventSource implements EventSource {
   public EventStream openStream(ReadRequest request) {
     channelIndex = (channelIndex + 1) % channels.size();
     return new GrpcStream(
+        channels.get(channelIndex),
         ClientCalls.blockingV2ServerStreamingCall(
             channels.get(channelIndex), READ, CallOptions.DEFAULT, request));
   }
@@ -81,7 +84,15 @@ public final class GrpcEventSource implements EventSource {
       throw new PermanentFailureException(
           "The cluster refuses the stream of events: " + failure.getMessage(), failure);
     }
-    return new IOException("The stream of events failed: " + failure.getMessage(), failure);
+    return new IOException("The stream of events failed: " + describeCauses(failure), failure);
+  }
+
+  /** The outer message alone often names no cause, as with a certificate that is not trusted. */
+  static String describeCauses(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .map(cause -> cause.getMessage() == null ? cause.toString() : cause.getMessage())
+        .distinct()
+        .collect(Collectors.joining(": "));
   }
 
   private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> describeMethod(
@@ -93,7 +104,8 @@ public final class GrpcEventSource implements EventSource {
         .build();
   }
 
-  private record GrpcStream(BlockingClientCall<?, ReadResponse> call) implements EventStream {
+  private record GrpcStream(ManagedChannel channel, BlockingClientCall<?, ReadResponse> call)
+      implements EventStream {
     @Override
     public @Nullable ReadResponse pollResponse(Duration timeout)
         throws IOException, InterruptedException {
@@ -113,6 +125,8 @@ public final class GrpcEventSource implements EventSource {
     @Override
     public void close() {
       call.cancel("The consumer has closed the stream", null);
+      // Behind a load balancer, only a new connection can reach another node.
+      channel.enterIdle();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tierflow.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -76,7 +78,9 @@ public final class KafkaSink implements EventSink {
     Map<String, Object> allSettings = new HashMap<>(REQUIRED_SETTINGS);
     allSettings.put(ProducerConfig.BATCH_SIZE_CONFIG, 128 << 10);
     for (var setting : settings.entrySet()) {
-      if (REQUIRED_SETTINGS.containsKey(setting.getKey())) {
+      Object required = REQUIRED_SETTINGS.get(setting.getKey());
+      if ((required != null && !required.toString().equals(setting.getValue().strip()))
+          || setting.getKey().equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG)) {
         throw new IllegalArgumentException(
             "The Kafka setting "
                 + setting.getKey()
@@ -90,10 +94,19 @@ public final class KafkaSink implements EventSink {
       } catch (ConfigException e) {
         throw new PermanentFailureException("A Kafka setting is invalid: " + e.getMessage(), e);
       } catch (KafkaException e) {
-        // Also thrown while no broker's name resolves.
-        throw new IOException(e.getMessage() + ": " + e.getCause(), e);
+        if (isJaasFailure(e)) {
+          // The parser's message can quote a password.
+          throw new PermanentFailureException("The Kafka setting sasl.jaas.config is invalid");
+        }
+        // Also thrown while no broker's name resolves, or an identity provider is down.
+        throw new IOException(GrpcEventSource.describeCauses(e), e);
       }
     };
+  }
+
+  private static boolean isJaasFailure(KafkaException failure) {
+    return Stream.of(Throwables.getRootCause(failure).getStackTrace())
+        .anyMatch(frame -> frame.getClassName().endsWith(".JaasConfig"));
   }
 
   @Override
@@ -135,7 +148,7 @@ public final class KafkaSink implements EventSink {
           "Kafka refuses the topic " + topic + " or a record: " + failure.getMessage(), failure);
     }
     if (failure != null) {
-      throw new IOException("Kafka failed: " + failure.getMessage(), failure);
+      throw new IOException("Kafka failed: " + GrpcEventSource.describeCauses(failure), failure);
     }
   }
 

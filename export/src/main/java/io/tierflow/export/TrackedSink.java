@@ -1,13 +1,17 @@
 package io.tierflow.export;
 
 import io.tierflow.history.stream.EventSink;
+import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Records in a {@link StateFile} what a destination has received that cannot be read back. */
@@ -15,14 +19,23 @@ public final class TrackedSink implements EventSink {
   private final EventSink destination;
   private final StateFile state;
 
-  private TrackedSink(EventSink destination, StateFile state) {
+  /**
+   * By slot, the last event that this process has written since a gap. Each new stream repeats all
+   * that follow the cursor, which cannot advance while a partition has no leader.
+   */
+  private final Map<Integer, String> writtenIdBySlot;
+
+  private TrackedSink(
+      EventSink destination, StateFile state, Map<Integer, String> writtenIdBySlot) {
+    this.writtenIdBySlot = writtenIdBySlot;
     this.destination = destination;
     this.state = state;
   }
 
   public static EventSink.Factory createFactory(EventSink.Factory destinations, Path stateFile) {
     StateFile state = new StateFile(stateFile);
-    return () -> new TrackedSink(destinations.openSink(), state);
+    Map<Integer, String> writtenIdBySlot = new HashMap<>();
+    return () -> new TrackedSink(destinations.openSink(), state, writtenIdBySlot);
   }
 
   /** Names a state file, or throws IOException if a later call may succeed. */
@@ -71,17 +84,27 @@ public final class TrackedSink implements EventSink {
         destination.writeResponses(
             List.of(ReadResponse.newBuilder().setGap(response.getGap()).build()));
         state.recordGap(response.getGap());
+        writtenIdBySlot.clear();
       }
-      run.add(response.toBuilder().clearGap().build());
+      List<Event> events = response.getEventsList().stream().filter(this::isUnwritten).toList();
+      run.add(response.toBuilder().clearGap().clearEvents().addAllEvents(events).build());
     }
     writeRun(run);
   }
 
+  private boolean isUnwritten(Event event) {
+    String writtenId = writtenIdBySlot.get(EventPages.parseSlot(event.getId()));
+    return writtenId == null || event.getId().compareTo(writtenId) > 0;
+  }
+
   /** Writes and clears {@code run}, which has no gap. */
   private void writeRun(List<ReadResponse> run) throws IOException, InterruptedException {
-    state.recordEvents(
-        run.stream().flatMap(response -> response.getEventsList().stream()).toList());
+    List<Event> events =
+        run.stream().flatMap(response -> response.getEventsList().stream()).toList();
+    state.recordEvents(events);
     destination.writeResponses(run);
+    events.forEach(
+        event -> writtenIdBySlot.put(EventPages.parseSlot(event.getId()), event.getId()));
     run.stream()
         .filter(ReadResponse::hasResolved)
         .forEach(response -> state.recordCursor(response.getResolved().getCursor()));

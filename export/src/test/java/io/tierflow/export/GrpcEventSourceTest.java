@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Attributes;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
@@ -23,9 +25,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +37,8 @@ class GrpcEventSourceTest {
   private final FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
   private final List<Server> servers = new ArrayList<>();
   private final List<ManagedChannel> channels = new ArrayList<>();
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
   @AfterEach
   void stopGateways() {
@@ -76,6 +82,30 @@ class GrpcEventSourceTest {
     }
   }
 
+  @Test
+  void opensANewConnectionForEachStream() throws Exception {
+    startGateway((_, responses) -> responses.onNext(ReadResponse.getDefaultInstance()));
+    GrpcEventSource source = new GrpcEventSource(channels);
+
+    for (int index = 0; index < 2; index++) {
+      try (var stream = source.openStream(ReadRequest.getDefaultInstance())) {
+        assertThat(stream.pollResponse(Duration.ofMinutes(1))).isNotNull();
+      }
+    }
+
+    assertThat(connectionCount).hasValue(2);
+  }
+
+  @Test
+  void failureNamesItsRootCause() {
+    Exception cause = new IOException("handshake", new CertificateException("not trusted"));
+
+    assertThat(
+            GrpcEventSource.requireTransientFailure(
+                Status.UNAVAILABLE.withCause(cause).asException()))
+        .hasMessageContaining("not trusted");
+  }
+
   private void startGateway(ServerStreamingMethod<ReadRequest, ReadResponse> read)
       throws IOException {
     ServerServiceDefinition service =
@@ -92,6 +122,14 @@ class GrpcEventSourceTest {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(service)
+            .addTransportFilter(
+                new ServerTransportFilter() {
+                  @Override
+                  public Attributes transportReady(Attributes attributes) {
+                    connectionCount.incrementAndGet();
+                    return attributes;
+                  }
+                })
             .build()
             .start();
     servers.add(server);

@@ -197,6 +197,31 @@ class KafkaSinkTest {
         .hasMessageContaining("linger.ms");
   }
 
+  @Test
+  void namesTheCauseOfAWrongSecuritySettingWithoutAPassword() {
+    assertThatThrownBy(() -> openSecureSink("SSL", "ssl.truststore.location", "/absent.p12"))
+        .hasMessageContaining("/absent.p12");
+    assertThatThrownBy(() -> openSecureSink("SASL_SSL", "sasl.jaas.config", "Module hunter2;"))
+        .isInstanceOf(PermanentFailureException.class)
+        .hasMessageContaining("sasl.jaas.config")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  private static EventSink openSecureSink(String protocol, String name, String value)
+      throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "bootstrap.servers",
+            server.getAddress(),
+            "acks",
+            "all",
+            "security.protocol",
+            protocol,
+            name,
+            value);
+    return KafkaSink.createFactory("events", settings).openSink();
+  }
+
   private static List<ConsumerRecord<String, String>> readRecords(String topic) {
     List<TopicPartition> partitions =
         IntStream.range(0, KafkaServer.PARTITION_COUNT)

@@ -7,17 +7,22 @@ import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.search.IndexRecoveryContract;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.PostgresDatabase;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
 import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.history.testing.FakeCluster;
 import io.tierflow.history.testing.RunningConsumer;
 import io.tierflow.protocol.event.Level;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
@@ -39,6 +44,22 @@ class PostgresIndexTest extends IndexRecoveryContract {
   @Override
   protected Database createDatabase() throws Exception {
     return new PostgresDatabase(server.createDatabase(""));
+  }
+
+  /** The server's process is idle, as is that of a writer whose statement never arrived. */
+  @Test
+  @Timeout(60)
+  void abortsAWriterWithoutCommitsUnlessTheServerWorksForIt() throws Exception {
+    Database watched = new PostgresDatabase(server.createDatabase(""), Duration.ofMillis(500));
+    try (Connection connection = watched.openWriter()) {
+      Session session = new Session(connection);
+      assertThat(session.queryNumber(Sql.createSql("SELECT 1 FROM pg_sleep(1.5)"), 0)).isOne();
+      session.commitTransaction();
+
+      while (!connection.isClosed()) {
+        Thread.sleep(10);
+      }
+    }
   }
 
   @Test

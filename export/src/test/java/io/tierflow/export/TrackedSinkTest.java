@@ -1,5 +1,6 @@
 package io.tierflow.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
 import io.tierflow.protocol.event.Resolved;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -45,6 +47,24 @@ class TrackedSinkTest {
     }
 
     assertContent(5, "0001a", "0002a");
+  }
+
+  @Test
+  void runningExportDropsWhatANewStreamRepeatsUntilAGap() throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    EventSink.Factory sinks = TrackedSink.createFactory(() -> new JsonLinesSink(output), getFile());
+
+    for (ReadResponse.Builder response :
+        List.of(
+            createResponse(5, "0001a", "0002a"),
+            createResponse(5, "0002a", "0001a", "0001b"),
+            createResponse(4, "0001a").setGap(createRestore()))) {
+      sinks.openSink().writeResponses(List.of(response.build()));
+    }
+
+    assertThat(ExportedJson.parseEvents(output.toString(UTF_8).lines().toList()))
+        .extracting(Event::getId)
+        .containsExactly("0001a", "0002a", "0001b", "0001a");
   }
 
   @Test
