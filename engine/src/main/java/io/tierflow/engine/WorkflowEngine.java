@@ -104,7 +104,7 @@ public final class WorkflowEngine implements Engine {
         createDueIndex(
             RecordKind.DUE_TASK,
             (execution, entry) -> new DueTaskRunner(execution).runEntry(entry.key()));
-    JobDispatcher jobDispatcher = createJobDispatcher(leases);
+    JobDispatcher jobDispatcher = createJobDispatcher(leases, dueTasks);
     this.failedGatewayLeases =
         new FailedGatewayLeases(
             host,
@@ -156,10 +156,11 @@ public final class WorkflowEngine implements Engine {
     this.slotProbe = new SlotProbe(host, probedIndexes);
   }
 
-  private JobDispatcher createJobDispatcher(DueIndex leases) {
+  private JobDispatcher createJobDispatcher(DueIndex leases, DueIndex dueTasks) {
     return new JobDispatcher(
         host,
         leases,
+        dueTasks,
         (transaction, entry, consumer) ->
             executeAction(
                 transaction, execution -> execution.getJobs().leaseFromBacklog(entry, consumer)),
@@ -217,7 +218,7 @@ public final class WorkflowEngine implements Engine {
         transaction,
         execution -> {
           if (mailboxKey.isEmpty() || execution.getState().tryLoadMailbox(mailboxKey)) {
-            new SlotCommands(execution).executeCommand(command);
+            new SlotCommands(execution).receiveCommand(command);
             execution.finishExecution();
           }
         });
@@ -234,8 +235,11 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public Object identifySlotCommand(ByteString payload) {
-    return Records.parseRecord(SlotCommand.parser(), payload).toBuilder()
+    SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
+    // The answers to all probes are equivalent, but no other copy replaces them.
+    return command.toBuilder()
         .clearSentAtMillis()
+        .setProbeMillis(Long.signum(command.getProbeMillis()))
         .build()
         .toByteString();
   }

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The waits behind a delayed delivery count from its match, but not from before an earlier input.
+ * The waits behind a delayed delivery count from its match, but not from before an input that their
+ * token follows.
  */
 class DelayedDeliveryTest extends EngineFixture {
   private static final String VARIABLES = "{'key':'k','otherKey':'remote','items':[1,2]}";
@@ -108,18 +109,16 @@ class DelayedDeliveryTest extends EngineFixture {
     assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
   }
 
-  /** The publication was unanswered until then, so it may take effect after the completion. */
-  @ParameterizedTest
-  @CsvSource({"4000, last", "6000, received"})
-  void waitBesideAJoinBeginsAtTheLatestInputOfItsInstance(long ttlMillis, String expectedId) {
+  @Test
+  void waitBesideAJoinBeginsAtItsOwnMessage() {
     long instanceKey =
         completeJobDuringDelivery(
-            ttlMillis,
+            4_000,
             connectItems(START, WORK, createNode("parallelGateway", "join")),
             connectItems("start", REMOTE_WAIT, "join"),
             connectItems("remoteWait", createNode("task", "detour"), LAST_WAIT, RECEIVED));
 
-    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("received");
   }
 
   @Test

@@ -12,6 +12,8 @@ import static io.tierflow.engine.TestClient.createSubscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.api.GatewayId;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.JobSubscription;
@@ -331,6 +333,33 @@ class JobDispatchTest extends EngineFixture {
 
     assertThat(countLeases(OTHER)).isEqualTo(2);
     assertThat(hasConfirmedSlots()).isEqualTo(!isReturned);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void emptyBacklogIsNotConfirmedBeforeALeaseThatEndedInAnOutage(boolean hasNewTerm) {
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    long jobKey = client.takePushedJobs().getFirst().getLease().getJobKey();
+    settleFirstPush(createSubscription(WORK, 0));
+    cluster.nowMillis += 2 * TestClient.JOB_TIMEOUT_MILLIS;
+    if (hasNewTerm) {
+      restartPartitions();
+      cluster.runPending();
+    }
+
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 9).setHasShortPoll(true));
+    cluster.runFor(5_000);
+
+    int slot = Keys.getSlot(jobKey);
+    assertThat(eventsByGateway.get(GATEWAY))
+        .filteredOn(event ->
+            event.hasLeased()
+                || event.getEmptyBacklog().getSlotsList().stream()
+                    .anyMatch(range -> Slots.containsSlot(range, slot)))
+        .first()
+        .matches(JobEvent::hasLeased);
+    assertThat(hasConfirmedSlots()).isTrue();
   }
 
   private boolean hasConfirmedSlots() {

@@ -38,6 +38,39 @@ class ManyWaitsTest extends EngineFixture {
   }
 
   @Test
+  void bufferedMessagesThatEndBoundaryWaitsCostLinearWork() {
+    String receive =
+        createNode(
+            "subProcess",
+            "each",
+            createExtensions(createMappings("input key=string(item)")),
+            createLoop(false, "", ""),
+            connectItems(
+                createNode("startEvent", "eachStart"),
+                createNode("receiveTask", "receive messageRef='scan'")),
+            Models.createBoundary("lost", "receive", true, Models.createMessage("stop")));
+    client.deployResource(createProcess("parcels", connectItems(START, receive, END)));
+
+    long smallBytes = measureBufferedRun(Integer.getInteger("engine.waitCount", 1_000) / 2);
+    long largeBytes = measureBufferedRun(Integer.getInteger("engine.waitCount", 1_000));
+
+    assertThat(largeBytes).isLessThan(smallBytes * 5 / 2);
+  }
+
+  /** Returns the bytes that an instance with {@code itemCount} buffered messages writes. */
+  private long measureBufferedRun(int itemCount) {
+    for (int item = 0; item < itemCount; item++) {
+      client.publishMessage("scan", Integer.toString(item), MessageClient.HOUR_MILLIS, "{}");
+    }
+    cluster.statistics.resetCounters();
+    client.awaitResult(
+        client.createInstance("parcels", "k", "{'items':" + formatRange(itemCount) + "}"));
+    long writtenBytes = cluster.statistics.writtenBytes;
+    cluster.assertNoRecordRemains();
+    return writtenBytes;
+  }
+
+  @Test
   void unansweredOpensAreRepeatedAtABoundedRate() {
     blockPartition(1);
     startWaits(10_000);

@@ -47,6 +47,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -107,6 +108,9 @@ final class MemoryCluster {
 
   /** May replace the payload of each command between slots. */
   UnaryOperator<ByteString> slotCommandInterceptor = UnaryOperator.identity();
+
+  /** Returns for how long a command between slots is held in transit, beyond its other delays. */
+  LongSupplier slotCommandHoldMillis = () -> 0;
 
   /** Commands to these slots are lost. */
   final Set<Integer> blockedSlots = new HashSet<>();
@@ -532,6 +536,7 @@ final class MemoryCluster {
         scheduleAction(
             reserveServiceMillis(slot)
                 + minDelayMillis
+                + slotCommandHoldMillis.getAsLong()
                 + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
             () -> executeSlotCommand(slot, slotCommandInterceptor.apply(payload)));
       }

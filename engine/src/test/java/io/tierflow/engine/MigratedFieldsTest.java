@@ -47,6 +47,7 @@ class MigratedFieldsTest {
               snapshot_key in_step_queue_page unapplied_result has_many_cold_variables
               volatile_variable_bytes volatile_idle_count repetition_run_key legacy_min_end_millis
               legacy_min_start_millis legacy_join_arrivals listener_variables records_all_completions
+              token_millis latest_completion_millis
               """),
           entry(
               "TimerRecord",
@@ -63,7 +64,7 @@ class MigratedFieldsTest {
           entry(
               "LoopRecord",
               "item_count started_count completed_count output_bytes stopped terminated_count"),
-          entry("IndexCount", "count"),
+          entry("IndexCount", "count first_millis"),
           entry("DeadlockedJoin", "owner_key"),
           entry("FailedEvent", "variables is_subscription"),
           entry(

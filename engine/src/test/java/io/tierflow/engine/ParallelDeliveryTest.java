@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Competing waits get the same buffered messages as if they took them one after the other. */
 class ParallelDeliveryTest extends EngineFixture {
@@ -64,6 +65,30 @@ class ParallelDeliveryTest extends EngineFixture {
     }
     instanceKeys.forEach(client::cancelInstance);
     cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"random number() > 0.7", "modulo(floor(now().second / 2), 3) = 0"})
+  void waitThatLoopsByChanceTakesConsecutiveMessages(String condition) {
+    String model =
+        MessageClient.createReceiver("single")
+            .replaceFirst("count\\(seen\\) (>|&gt;)= quota", "not(again)")
+            .replaceFirst("count\\(seen\\) (<|&lt;) quota", "again")
+            .replace(
+                "</zeebe:ioMapping>",
+                "<zeebe:output source='=" + condition + "' target='again'/></zeebe:ioMapping>");
+    client.deployResource(model);
+    MessageClient messages = new MessageClient(client);
+    messages.publishRange("remote", 0, 10 * WAIT_COUNT, MessageClient.HOUR_MILLIS, 20);
+    List<Long> instanceKeys =
+        registerWaits(IntStream.generate(() -> 1).limit(WAIT_COUNT).toArray());
+
+    cluster.minDelayMillis = 200;
+    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.OUTBOX));
+
+    List<Integer> values =
+        instanceKeys.stream().flatMap(key -> messages.getSeenValues(key).stream()).toList();
+    assertThat(values).hasSizeGreaterThan(WAIT_COUNT).isSorted();
   }
 
   /** No trial can foresee such an end, so the test forges the answer of a wait that has ended. */

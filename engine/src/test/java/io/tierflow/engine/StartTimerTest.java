@@ -16,6 +16,7 @@ import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.StartTimersRecord;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,23 @@ class StartTimerTest extends EngineFixture {
     cluster.runFor(10_000);
 
     assertThat(client.activateJobs("work")).hasSize(laterCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15000", "19000", "23000"})
+  void restoredCycleContinuesWithItsNextOccurrence(long deletionMillis) {
+    long startMillis = cluster.nowMillis;
+    client.deployResource(
+        createModel("timeCycle", "R/" + Instant.ofEpochMilli(startMillis) + "/PT12S"));
+    cluster.runFor(13_000);
+    assertThat(client.activateJobs("work")).hasSize(2);
+    client.deployResource(WITHOUT_TIMER);
+    cluster.runFor(startMillis + deletionMillis - cluster.nowMillis);
+
+    deleteSecondVersion();
+    cluster.runFor(startMillis + 25_000 - cluster.nowMillis);
+
+    assertThat(client.activateJobs("work")).hasSize(1);
   }
 
   /** Release 0.2.0 kept no record of the versions that it replaced. */

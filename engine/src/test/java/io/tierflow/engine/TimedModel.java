@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -42,13 +44,16 @@ final class TimedModel {
   private final Map<Long, List<Publication>> publicationsByMillis = new HashMap<>();
   private final Random random;
   private final long startMillis;
+  private final UnaryOperator<String> mapKey;
   private final List<Long> unusedMillis = new ArrayList<>();
   private final String xml;
   private int elementCount;
   private int keyCount;
 
-  TimedModel(long seed, long startMillis) {
+  /** {@code mapKey} gives the correlation key for each key of the model. */
+  TimedModel(long seed, long startMillis, UnaryOperator<String> mapKey) {
     this.startMillis = startMillis;
+    this.mapKey = mapKey;
     random = new Random(seed);
     IntStream.range(7, 99).forEach(index -> unusedMillis.add(2_000L * index));
     Collections.shuffle(unusedMillis, random);
@@ -146,13 +151,14 @@ final class TimedModel {
   /** Returns a multi-instance activity that waits for one key per item. */
   private String createParallelWaits(String id) {
     List<Long> times = List.of(takeMillis(), takeMillis(), takeMillis());
+    StringJoiner keys = new StringJoiner("&quot;,&quot;", "=[&quot;", "&quot;]");
     for (int item = 1; item <= LOOP_SIZE; item++) {
-      addPublication(times.get(random.nextInt(3)), id + "k" + item, MessageClient.HOUR_MILLIS);
+      String key = mapKey.apply(id + "k" + item);
+      keys.add(key);
+      addPublication(times.get(random.nextInt(3)), key, MessageClient.HOUR_MILLIS);
     }
-    String mappings =
-        createMappings("input key=\"" + id + "k\" + string(item)", "output last=value");
-    String loop =
-        createLoop(false, "", "").replace("=items", "=for i in 1.." + LOOP_SIZE + " return i");
+    String mappings = createMappings("input key=item", "output last=value");
+    String loop = createLoop(false, "", "").replace("=items", keys.toString());
     String collect = createMappings("output " + id + "=true");
     return createNode(
         "subProcess",
@@ -165,7 +171,7 @@ final class TimedModel {
   }
 
   private String createReceiveTask(String id) {
-    String key = "k" + keyCount++;
+    String key = mapKey.apply("k" + keyCount++);
     for (int count = 0; count < 2; count++) {
       long firstMillis = takeMillis();
       long secondMillis = takeMillis();

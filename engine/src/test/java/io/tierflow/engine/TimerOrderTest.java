@@ -157,20 +157,11 @@ class TimerOrderTest extends EngineFixture {
     assertThat(client.getVariables(key)).containsEntry("winner", "'update'");
   }
 
-  /**
-   * The key's slot cannot know of the timer, so the publication precedes the firing. See the fault
-   * model in docs/guarantees.md.
-   */
   @Test
-  void publicationWithoutTtlForAnotherKeyReachesOnlyTheWaitsThatHaveTakenEffect() {
+  void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins() {
     assertThat(publishAfterDueTime("remote", 0, false))
         .as("elements after the publication")
-        .containsExactly("wait");
-    assertThat(new MessageClient(client).listMessages("remote")).isEmpty();
-
-    client.publishMessage("scan", "remote", 0, "{}");
-
-    assertThat(client.activateJobs("received")).hasSize(1);
+        .containsExactly("received");
   }
 
   @ParameterizedTest

@@ -192,6 +192,22 @@ class HeldEffectSimulationTest {
     assertThat(isConsumedByALaterWait(scenario, "buffered", 300)).isTrue();
   }
 
+  @Test
+  void ttlStartsAtTheAnswerOfAPublicationWhoseCommitStalls() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(1);
+    List<Machine> followers = scenario.getFollowers(1);
+    followers.forEach(machine -> machine.getNode().process().setPaused(true));
+    List<CallResult> published =
+        scenario.startCall(
+            leader, Commands.publishMessage("event", "key", 300, Commands.createVariables("")));
+    scenario.runForMillis(1_500);
+    followers.forEach(machine -> machine.getNode().process().setPaused(false));
+    assertThat(scenario.waitForResult(published).isOk()).isTrue();
+
+    assertThat(isConsumedByAWait(scenario, "key")).isTrue();
+  }
+
   /** Returns the key of an instance in the partition that does not own {@code correlationKey}. */
   static long createInOtherPartition(
       Scenario scenario, Request.Builder creation, String correlationKey) {
@@ -211,6 +227,11 @@ class HeldEffectSimulationTest {
     scenario.callGateway(
         gateway, Commands.publishMessage("event", key, ttlMillis, Commands.createVariables("")));
     scenario.runForMillis(5);
+    return isConsumedByAWait(scenario, key);
+  }
+
+  private static boolean isConsumedByAWait(Scenario scenario, String key) {
+    Machine gateway = scenario.cluster.getMachine(0);
     Request.Builder creation =
         Commands.createInstance("child", Commands.createVariables("").put("key", key));
     Request.Builder query = Commands.getInstance(createInOtherPartition(scenario, creation, key));

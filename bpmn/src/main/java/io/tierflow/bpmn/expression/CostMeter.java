@@ -98,6 +98,11 @@ final class CostMeter implements VariableLookup {
   }
 
   @Override
+  public void recordClockRead() {
+    lookup.recordClockRead();
+  }
+
+  @Override
   public void chargeCost(long cost) {
     long total = spent + Math.min(cost, BUDGET + 1);
     hasFailedTrial |= failure == null && total > trialLimit && total <= BUDGET;

@@ -154,6 +154,7 @@ final class FeelFunctions implements FunctionProvider {
   }
 
   private ZonedDateTime getCurrentTime() {
+    meter.recordClockRead();
     return Instant.ofEpochMilli(nowMillis).atZone(ZoneOffset.UTC);
   }
 

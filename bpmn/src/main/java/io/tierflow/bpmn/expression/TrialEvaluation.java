@@ -88,6 +88,11 @@ final class TrialEvaluation {
     }
 
     @Override
+    public void recordClockRead() {
+      base.recordClockRead();
+    }
+
+    @Override
     public void chargeCost(long cost) {
       if (cost > maxCost - spentCost) {
         if (!isTrial) {

@@ -25,6 +25,9 @@ public interface VariableLookup {
     return ThreadLocalRandom.current().nextLong();
   }
 
+  /** Notes that the evaluation has called {@code now()} or {@code today()}. */
+  default void recordClockRead() {}
+
   /**
    * Accounts for work that an evaluation is about to do, in units of about 25 ns. Throwing {@link
    * LimitExceededException}, here or in {@link #getVariable}, fails the evaluation.
@@ -63,6 +66,11 @@ public interface VariableLookup {
       @Override
       public long nextRandomLong() {
         return base.nextRandomLong();
+      }
+
+      @Override
+      public void recordClockRead() {
+        base.recordClockRead();
       }
 
       @Override

@@ -92,6 +92,13 @@ final class IntervalSchedule extends TimerSchedule {
     return findOccurrenceAfter(start, Math.max(firedMillis, nowMillis));
   }
 
+  @Override
+  public long getResumedDueMillis(long firedCount, long nowMillis) {
+    return start == null || firedCount >= repetitionCount
+        ? super.getResumedDueMillis(firedCount, nowMillis)
+        : findOccurrenceAfter(start, nowMillis);
+  }
+
   private long findOccurrenceAfter(ZonedDateTime origin, long millis) {
     long index = Math.max(0, (millis - toMillis(origin)) / averageMillis - 1);
     while (computeOccurrence(origin, index) <= millis) {

@@ -76,6 +76,11 @@ public abstract sealed class TimerSchedule
     return NEVER;
   }
 
+  /** Like {@link #getNextDueMillis}, for a cycle that continues now without a firing. */
+  public long getResumedDueMillis(long firedCount, long nowMillis) {
+    return getNextDueMillis(nowMillis, firedCount, nowMillis);
+  }
+
   /** Returns whether the due times are dates, as opposed to durations since the creation. */
   public abstract boolean hasDates();
 

@@ -122,6 +122,14 @@ public interface EngineHost {
 
   void sendResponse(GatewayId gateway, Response response);
 
+  /**
+   * Like {@link #sendResponse}, for a response that is true only for {@code maxDelayMillis}. If its
+   * release is later, the gateway is told to repeat the request.
+   */
+  default void sendExpiringResponse(GatewayId gateway, Response response, long maxDelayMillis) {
+    sendResponse(gateway, response);
+  }
+
   /** An effect whose content {@code source} decides when it is released. */
   void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source);
 

@@ -31,6 +31,9 @@ public final class TimerProgress {
   /** Bounds the heap. The marker of a further step counts as a dropped timer. */
   private static final int MAX_UNSETTLED_COUNT = 100_000;
 
+  /** The counter of the key that owns a slot's dropped markers which no signal awaits. */
+  private static final long SIGNAL_FREE_COUNTER = 1;
+
   /** A step that has taken this many messages is long-running: each can cost a round trip. */
   private static final int LONG_RUNNING_MESSAGE_COUNT = 100;
 
@@ -78,6 +81,8 @@ public final class TimerProgress {
         stepsByInstanceKey.put(instanceKey, DueIndex.getDueMillis(markerKey));
       } else if (!events.signals().isEmpty()) {
         dropTimer(instanceKey, markerKey, false);
+      } else {
+        addDroppedTimer(Keys.createKey(Keys.getSlot(instanceKey), SIGNAL_FREE_COUNTER), markerKey);
       }
     }
     if (findFirstDueMillis(instanceKey) != Long.MAX_VALUE) {
@@ -133,9 +138,11 @@ public final class TimerProgress {
    */
   public void dropTimer(long instanceKey, ByteString key, boolean needsIndex) {
     boolean isOwner = needsIndex || namesByLongRunningKey.containsKey(instanceKey);
-    dueTasks
-        .getDroppedTimers()
-        .addTimer(isOwner ? instanceKey : Keys.createKey(Keys.getSlot(instanceKey), 0), key);
+    addDroppedTimer(isOwner ? instanceKey : Keys.createKey(Keys.getSlot(instanceKey), 0), key);
+  }
+
+  private void addDroppedTimer(long ownerKey, ByteString key) {
+    dueTasks.getDroppedTimers().addTimer(ownerKey, key);
     dueTasks.retryEntryLater(key);
   }
 
@@ -220,6 +227,9 @@ public final class TimerProgress {
 
   /** Returns the names of the signals that await the instance's timers, or null if all do. */
   private @Nullable Set<String> findAwaitingNames(long instanceKey) {
+    if (instanceKey == Keys.createKey(Keys.getSlot(instanceKey), SIGNAL_FREE_COUNTER)) {
+      return Set.of();
+    }
     Set<String> names = namesByLongRunningKey.get(instanceKey);
     CaughtEvents events = eventsByInstanceKey.get(instanceKey);
     if (names != null || events == null || events.signals().hasUnknownNames()) {

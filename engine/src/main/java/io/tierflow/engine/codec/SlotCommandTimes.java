@@ -1,5 +1,6 @@
 package io.tierflow.engine.codec;
 
+import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
@@ -9,7 +10,34 @@ import io.tierflow.engine.schema.ThrownSignal;
  * slots can have different time offsets.
  */
 public final class SlotCommandTimes {
+  /** Times of two partitions that differ by less than this have no order. */
+  public static final long TOLERANCE_MILLIS = 500;
+
+  private static final int MIN_PROBE_FEATURE_LEVEL = 5;
+
   private SlotCommandTimes() {}
+
+  /**
+   * Converts {@code senderMillis}, a committed time in {@code command}, to the receiver's time. The
+   * two clocks count as equal, so no delay of the command changes the result. Only a difference
+   * that causality proves is applied: the command was sent before {@code arrivalMillis}, and after
+   * the probe that it answers. See journal/committed-times.md.
+   */
+  public static long toReceiverMillis(SlotCommand command, long senderMillis, long arrivalMillis) {
+    long sentAtMillis = command.getSentAtMillis();
+    long minLeadMillis = Math.max(0, command.getProbeMillis() - sentAtMillis);
+    return senderMillis + Math.min(minLeadMillis, arrivalMillis - sentAtMillis);
+  }
+
+  /**
+   * Returns whether {@code command} seems at least {@code ageMillis} old. It was then delayed, or
+   * the receiver's clock is ahead, and only a copy that answers a probe tells which.
+   */
+  public static boolean needsProbe(SlotCommand command, long ageMillis, Transaction transaction) {
+    return command.getProbeMillis() == 0
+        && transaction.getTimeMillis() - command.getSentAtMillis() >= ageMillis
+        && transaction.getFeatureLevel() >= MIN_PROBE_FEATURE_LEVEL;
+  }
 
   public static SlotCommand shiftTimes(SlotCommand command, long shiftMillis) {
     if (shiftMillis == 0) {

@@ -10,6 +10,7 @@ import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.execution.flow.ListenerVariables;
+import io.tierflow.engine.execution.flow.TokenTimes;
 import io.tierflow.engine.schema.PassedDigest;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.VariableSelection;
@@ -57,6 +58,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
       }
     }
     Element process = element.addCalledProcess(called);
+    TokenTimes.raiseMillis(process, TokenTimes.getMillis(element));
     execution.getEventRecorder().recordActivation(process);
     process.getVariables().setLocal(variables);
     execution.getInterpreter().scheduleElement(process);

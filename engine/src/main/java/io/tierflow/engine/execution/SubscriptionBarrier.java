@@ -1,9 +1,10 @@
 package io.tierflow.engine.execution;
 
+import static io.tierflow.engine.codec.SlotCommandTimes.TOLERANCE_MILLIS;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.execution.flow.StepQueue;
-import io.tierflow.engine.execution.message.DeliveryDelayEstimator;
 import io.tierflow.engine.execution.message.SiblingOrder;
 import io.tierflow.engine.execution.start.StartLockTransitions;
 import io.tierflow.engine.execution.timer.TimerEntries;
@@ -36,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * to settle. So draining has no deadlock. {@link Execution} lists what waits for what.
  */
 public final class SubscriptionBarrier implements InputBarrier {
-  /** Times of two partitions that differ by less than this have no order. */
-  private static final long TOLERANCE_MILLIS = DeliveryDelayEstimator.MIN_DELAY_MILLIS;
-
   /** The result of {@link #runEarlierInput}. */
   public enum Precedence {
     /** No input precedes the message. */
@@ -117,7 +115,7 @@ public final class SubscriptionBarrier implements InputBarrier {
     }
     long leadMillis = getLeadMillis(publishMillis, earliestMillis);
     boolean isLate =
-        publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getMillis();
+        publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getStepMillis();
     List<Subscription> siblings = SiblingOrder.listUndrained(instance, subscription);
     long timerBoundMillis = earliestMillis;
     if (siblings.size() < instance.getAttributes().getUndrainedSubscriptionCount()) {
@@ -148,7 +146,7 @@ public final class SubscriptionBarrier implements InputBarrier {
       Instance instance, Subscription subscription, long publishMillis, long earliestMillis) {
     // Only another subscription's message waits for a bound, and only for one after the clock.
     if (instance.getAttributes().getUndrainedSubscriptionCount() > 1
-        && publishMillis > instance.getClock().getMillis()) {
+        && publishMillis > instance.getClock().getStepMillis()) {
       instance
           .getBufferedBounds()
           .raiseBound(subscription, publishMillis, getLeadMillis(publishMillis, earliestMillis));
@@ -288,6 +286,11 @@ public final class SubscriptionBarrier implements InputBarrier {
     timerDueMillis = dueMillis;
   }
 
+  /** Returns whether the present steps of {@code instance} follow from a timer. */
+  public boolean isInTimerStep(Instance instance) {
+    return timerDueMillis != 0 || instance.getAttributes().getTimerStepDueMillis() != 0;
+  }
+
   @Override
   public void onTimerStarted(Instance instance, TimerRecord timer) {
     long delayMillis = timer.getStartDelayMillis();
@@ -358,6 +361,7 @@ public final class SubscriptionBarrier implements InputBarrier {
         TimerSteps.reportUnsettled(execution, instance, timerDueMillis);
         continue;
       }
+      instance.getClock().endStep();
       TimerSteps.endStep(execution, instance);
       execution.getListedRecords().releaseChanges(instance);
       execution.getPendingStarts().onInstanceSettled(instance);

@@ -55,8 +55,12 @@ final class HeldCalls {
 
     /** Ends the hold with {@code response}, unless it has ended already. */
     void answerCall(Response response) {
+      answerCall(response, GatewayCall.NO_EXPIRY);
+    }
+
+    void answerCall(Response response, long maxDelayMillis) {
       if (endHold()) {
-        sendResponse(call, response);
+        call.sendResponse(host, response, maxDelayMillis);
       }
     }
   }
@@ -90,7 +94,7 @@ final class HeldCalls {
   }
 
   void sendResponse(GatewayCall call, Response response) {
-    host.sendResponse(call.gateway(), call.addressResponse(response));
+    call.sendResponse(host, response, GatewayCall.NO_EXPIRY);
   }
 
   static Response createStatus(Response.Status status) {

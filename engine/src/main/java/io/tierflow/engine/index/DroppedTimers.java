@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * until a retry scans them again. Only the first one per owner is kept.
  */
 public final class DroppedTimers {
-  /** An owner is an instance, or else the counter 0 of a slot, for all its other instances. */
+  /** An owner is an instance, or else the counter 0 or 1 of a slot, for its other instances. */
   private final NavigableMap<Long, ByteString> firstKeysByOwner = new TreeMap<>();
 
   /** Returns the index key of the first dropped timer, if the instance is an owner. */

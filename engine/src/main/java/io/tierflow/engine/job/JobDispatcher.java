@@ -56,6 +56,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final RevocationHandler revocationHandler;
   private final TaskQueue revocations;
   private final LeaseOffers leaseOffers;
+  private final OutageCatchUp catchUp;
   private final Progress progress = new Progress();
   private final BacklogDirectory directory;
   private final JobQueues queues = new JobQueues(this::createQueue);
@@ -76,6 +77,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   public JobDispatcher(
       EngineHost host,
       DueIndex leases,
+      DueIndex dueTasks,
       BacklogHandler handler,
       RevocationHandler revocationHandler) {
     this.host = host;
@@ -83,6 +85,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     this.revocationHandler = revocationHandler;
     this.revocations = new TaskQueue(host);
     this.leaseOffers = new LeaseOffers(host, leases, registrations, this::dispatchWaitingQueues);
+    this.catchUp = new OutageCatchUp(host, List.of(leases, dueTasks));
     this.directory = new BacklogDirectory(host, this::addDiscoveredSlots);
   }
 
@@ -241,6 +244,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     ownedSlots.set(slots.getStart(), slots.getEnd());
     updateBudget();
     leaseOffers.acquireSlots(slots);
+    catchUp.acquireSlots();
     queues.getQueues().forEach(JobQueue::recordAcquisition);
   }
 
@@ -275,6 +279,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   public void onTick() {
     leaseOffers.onTick();
+    catchUp.onTick();
     long nowMillis = host.getMonotonicMillis();
     for (GatewayRegistration registration : registrations.values()) {
       if (registration.isRefreshOverdue(nowMillis)) {
@@ -432,7 +437,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
     @Override
     public @Nullable List<SlotRange> findSettledSlots() {
-      if (hasUnknownJobs() || !leaseOffers.checkOffersSettled()) {
+      if (hasUnknownJobs() || !leaseOffers.checkOffersSettled() || !catchUp.isComplete()) {
         return null;
       }
       List<SlotRange> ranges = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.RequestRecords;
@@ -39,6 +40,45 @@ final class MessageCommands {
         && !request.getPublishMessage().getRequireCorrelation();
   }
 
+  /**
+   * A TTL starts at the answer, so a later answer is replaced by a retry, which restarts the TTL.
+   * That retry tolerates more, or slow commits would prevent every answer.
+   */
+  static long getMaxAnswerDelayMillis(Request request) {
+    if (!hasTimeToLive(request) || !request.hasRequestId()) {
+      return GatewayCall.NO_EXPIRY;
+    }
+    long halfMillis = Durations.clampMillis(request.getPublishMessage().getTimeToLiveMillis()) / 2;
+    return Math.max(SlotCommandTimes.TOLERANCE_MILLIS, request.getIsRetry() ? halfMillis : 0);
+  }
+
+  private static boolean hasTimeToLive(Request request) {
+    PublishMessage command = request.getPublishMessage();
+    return command.getTimeToLiveMillis() > 0 && !command.getRequireCorrelation();
+  }
+
+  /**
+   * Restarts the TTL of the message that an unanswered attempt of this call has published. A
+   * client's own repeat changes nothing, because its first call may have been answered.
+   */
+  void restartTimeToLive(long messageKey) {
+    if (!request.getIsRetry() || !hasTimeToLive(request)) {
+      return;
+    }
+    Channel channel = getChannel();
+    BufferedMessage probe = createMessage(request.getPublishMessage());
+    for (BufferedMessage message : channel.getLog().findDuplicateCandidates(probe)) {
+      boolean isOfThisCall =
+          isRecordedInLog()
+              || request.getIssuedAtMillis()
+                  < message.getPublishTimeMillis() + SlotCommandTimes.TOLERANCE_MILLIS;
+      if (message.getKey() == messageKey && isOfThisCall) {
+        execution.getCorrelator().restartTimeToLive(channel, message);
+        return;
+      }
+    }
+  }
+
   /** Returns whether a rejected retry on this publish's channel may have left a request record. */
   boolean mayHaveRequestRecord() {
     return getChannel().getAttributes().getRequestRecordsUntilMillis() > execution.getTimeMillis();
@@ -70,6 +110,7 @@ final class MessageCommands {
     for (int index = 0; index < candidates.size(); index++) {
       BufferedMessage candidate = candidates.get(index);
       if (isRecordedInLog() && candidate.getRequestId().equals(message.getRequestId())) {
+        restartTimeToLive(candidate.getKey());
         return Response.newBuilder().setKey(candidate.getKey()).build();
       }
     }
@@ -167,7 +208,7 @@ final class MessageCommands {
             Durations.clampMillis(timeToLiveMillis),
             ByteString.copyFromUtf8(command.getMessageId()),
             command.getVariables());
-    if (isRecordedInLog()) {
+    if (isRecordedInLog() || (request.hasRequestId() && hasTimeToLive(request))) {
       message.setRequest(
           RequestRecords.encodeId(request.getRequestId()),
           RequestRecords.getExpiryMillis(request) - nowMillis);

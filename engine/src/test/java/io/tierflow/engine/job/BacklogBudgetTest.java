@@ -51,6 +51,7 @@ class BacklogBudgetTest {
       new JobDispatcher(
           host,
           new DueIndex(host, new DueIndex.Settings(RecordKind.LEASE, 0, 1), (_, _) -> {}),
+          new DueIndex(host, new DueIndex.Settings(RecordKind.DUE_TASK, 0, 1), (_, _) -> {}),
           (transaction, entry, _) -> leaseJob(entry),
           (_, _) -> {});
   private long lastTimeMillis;

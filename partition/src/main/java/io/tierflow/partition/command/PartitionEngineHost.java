@@ -174,6 +174,14 @@ public final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public void sendExpiringResponse(GatewayId gateway, Response response, long maxDelayMillis) {
+    state
+        .pipeline
+        .openEffects()
+        .addExpiringResponse(gateway, response, getMonotonicMillis() + maxDelayMillis);
+  }
+
+  @Override
   public void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source) {
     state.pipeline.openEffects().addJobEventSource(gateway, source);
   }

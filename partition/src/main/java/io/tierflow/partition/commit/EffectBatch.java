@@ -41,6 +41,9 @@ public final class EffectBatch {
 
   private record JobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {}
 
+  private record ExpiringResponse(ResponseBatch.Builder batch, int index, long deadlineMillis) {}
+
+  private final List<ExpiringResponse> expiringResponses = new ArrayList<>();
   private final List<JobEventSource> jobEventSources = new ArrayList<>();
   private final List<GatewayEffects> gatewayEffects = new ArrayList<>();
   private final SmallMap<GatewayId, GatewayEffects> lastEffectsByGateway = new SmallMap<>();
@@ -53,6 +56,13 @@ public final class EffectBatch {
     if (response.getStatus() == Response.Status.OVERLOADED) {
       requireNonNull(lastEffectsByGateway.findValue(gateway)).overloadRefusalCount++;
     }
+  }
+
+  /** After the monotonic time {@code deadlineMillis}, the status is {@code INTERRUPTED} instead. */
+  public void addExpiringResponse(GatewayId gateway, Response response, long deadlineMillis) {
+    ResponseBatch.Builder batch = reserveBytes(gateway, response.getSerializedSize());
+    expiringResponses.add(new ExpiringResponse(batch, batch.getResponsesCount(), deadlineMillis));
+    batch.addResponses(response);
   }
 
   public void addUnknownCall(GatewayId gateway, long callId) {
@@ -97,6 +107,7 @@ public final class EffectBatch {
       LeaderHint leader,
       PartitionCounters counters,
       CreditSource creditSource) {
+    interruptExpiredResponses(environment.getMonotonicMillis());
     for (JobEventSource source : jobEventSources) {
       for (JobEvent event : source.events().get()) {
         reserveBytes(source.gateway(), event.getSerializedSize()).addJobEvents(event);
@@ -130,6 +141,19 @@ public final class EffectBatch {
       sendSlotCommands(environment, counters.causalContext);
     }
     actions.forEach(Runnable::run);
+  }
+
+  private void interruptExpiredResponses(long nowMillis) {
+    for (ExpiringResponse response : expiringResponses) {
+      if (nowMillis > response.deadlineMillis()) {
+        long callId = response.batch().getResponses(response.index()).getCallId();
+        response
+            .batch()
+            .setResponses(
+                response.index(),
+                Response.newBuilder().setCallId(callId).setStatus(Response.Status.INTERRUPTED));
+      }
+    }
   }
 
   private ResponseBatch.Builder reserveBytes(GatewayId gateway, int sizeBytes) {

@@ -108,7 +108,7 @@ public final class Compensations {
 
   private static void addCount(Element scope, int index, int delta) {
     ElementDetails.Builder record = scope.editDetails();
-    List<IndexCount> counts = IndexCounts.addCount(record.getCompensationsList(), index, delta);
+    List<IndexCount> counts = IndexCounts.addCount(record.getCompensationsList(), index, delta, 0);
     record.clearCompensations().addAllCompensations(counts);
   }
 }

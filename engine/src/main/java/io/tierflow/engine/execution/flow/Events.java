@@ -191,8 +191,11 @@ public final class Events {
       startEventSubProcess(owner, start, variables);
     } else {
       // A boundary event, or the catch event behind an event-based gateway.
-      interpreter.completeElement(interpreter.activateElement(owner.getParent(), event), variables);
+      Element caught = interpreter.activateElement(owner.getParent(), event);
+      TokenTimes.followStart(caught, owner);
+      interpreter.completeElement(caught, variables);
       if (((CatchEvent) event).isInterrupting()) {
+        TokenTimes.followScope(caught, owner);
         interpreter.terminateElement(owner);
       }
     }
@@ -230,9 +233,11 @@ public final class Events {
       TimerRecord postponed = calculator.tryPostpone(timer, event, owner.getVariables());
       if (postponed == null) {
         InstanceClock clock = owner.getInstance().getClock();
-        clock.advanceTo(calculator.getWaitEndMillis(timer));
+        long eventMillis = calculator.getWaitEndMillis(timer);
         if (timer.getWaitMillis() == 0) {
-          clock.recordFiring(owner, timer.getEventIndex());
+          clock.beginRepeatableStep(eventMillis, owner, timer.getEventIndex());
+        } else {
+          clock.beginStep(eventMillis);
         }
       }
       if (owner.getState() == ElementState.ACTIVE) {
@@ -332,7 +337,9 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
-      TimerRecord started = new Timers(execution.getTransaction()).recordStartDelay(owner, timer);
+      TimerRecord started =
+          new Timers(execution.getTransaction())
+              .recordStartDelay(owner, timer, TokenTimes.getMillis(owner));
       owner.editDetails().addTimers(started);
       TimerEntries entries = new TimerEntries(execution, owner.getInstance());
       entries.addTimer(owner, started);
@@ -349,9 +356,13 @@ public final class Events {
       unsubscribeEvents(scope, StartEvent.class::isInstance);
       execution.getInterpreter().terminateChildren(scope);
     }
-    execution
-        .getInterpreter()
-        .activateElement(scope, requireNonNull(start.getFlowScope()))
+    Element subProcess =
+        execution.getInterpreter().activateElement(scope, requireNonNull(start.getFlowScope()));
+    TokenTimes.followStart(subProcess, scope);
+    if (start.isInterrupting()) {
+      TokenTimes.followScope(subProcess, scope);
+    }
+    subProcess
         .editDetails()
         .setStartEventIndex(start.getIndex())
         .setStartVariables(Records.joinVariables(variables));

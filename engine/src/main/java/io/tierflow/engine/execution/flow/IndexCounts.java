@@ -13,15 +13,18 @@ final class IndexCounts {
     return counts.stream().anyMatch(count -> count.getIndex() == index);
   }
 
-  /** Returns {@code counts} with the count of {@code index} changed by {@code delta}. */
-  static List<IndexCount> addCount(List<IndexCount> counts, int index, int delta) {
-    Map<Integer, Integer> updated = new LinkedHashMap<>();
-    counts.forEach(count -> updated.put(count.getIndex(), count.getCount()));
-    updated.merge(index, delta, Integer::sum);
-    return updated.entrySet().stream()
-        .filter(entry -> entry.getValue() > 0)
-        .map(entry -> IndexCount.newBuilder().setIndex(entry.getKey()).setCount(entry.getValue()))
-        .map(IndexCount.Builder::build)
-        .toList();
+  /**
+   * Returns {@code counts} with the count of {@code index} changed by {@code delta}. A new entry
+   * gets {@code firstMillis}.
+   */
+  static List<IndexCount> addCount(
+      List<IndexCount> counts, int index, int delta, long firstMillis) {
+    Map<Integer, IndexCount> updated = new LinkedHashMap<>();
+    counts.forEach(count -> updated.put(count.getIndex(), count));
+    updated.merge(
+        index,
+        IndexCount.newBuilder().setIndex(index).setCount(delta).setFirstMillis(firstMillis).build(),
+        (count, _) -> count.toBuilder().setCount(count.getCount() + delta).build());
+    return updated.values().stream().filter(count -> count.getCount() > 0).toList();
   }
 }

@@ -44,6 +44,9 @@ public final class Interpreter {
 
   private final Removals removals;
 
+  /** The element whose step is running. The elements that it activates get its token. */
+  private @Nullable Element stepElement;
+
   public Interpreter(FlowContext execution) {
     this.execution = execution;
     this.removals = new Removals(execution);
@@ -68,7 +71,10 @@ public final class Interpreter {
   }
 
   public Element activateElement(Element scope, FlowNode node) {
+    // A scope without children has the time of the last one.
+    long tokenMillis = stepElement == null ? 0 : TokenTimes.getMillis(stepElement);
     Element element = scope.addChild(node);
+    TokenTimes.raiseMillis(element, tokenMillis);
     execution.getEventRecorder().recordActivation(element);
     if (resumeStepQueue(scope.getInstance()).countActivation(scope, node)) {
       execution
@@ -177,9 +183,7 @@ public final class Interpreter {
     for (int index = 0; index < flows.size(); index++) {
       SequenceFlow flow = flows.get(index);
       execution.getState().getBudget().chargeStep();
-      if (Joins.acceptToken(execution, source, flow)) {
-        activateElement(source.getParent(), flow.getTarget());
-      }
+      Joins.passToken(execution, source, flow);
     }
   }
 
@@ -300,6 +304,7 @@ public final class Interpreter {
       return;
     }
     Behavior behavior = getBehavior(element);
+    stepElement = element;
     try {
       execution.getStepGuard().beginStep(execution.getState(), element);
       switch (element.getState()) {
@@ -315,6 +320,7 @@ public final class Interpreter {
     } catch (StepFailure failure) {
       execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
     }
+    stepElement = null;
     execution.getStepGuard().endStep();
   }
 
@@ -407,6 +413,7 @@ public final class Interpreter {
       return;
     }
     if (!element.isRoot()) {
+      TokenTimes.recordCompletion(element);
       if (!(element.getNode() instanceof Listener)) {
         getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
       }

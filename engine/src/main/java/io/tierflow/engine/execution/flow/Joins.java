@@ -20,21 +20,21 @@ public final class Joins {
 
   private Joins() {}
 
-  /** Returns whether the flow's target is to be activated now; otherwise the token waits. */
-  static boolean acceptToken(FlowContext execution, Element source, SequenceFlow flow) {
+  /** Activates the flow's target, unless that is a join at which the token waits. */
+  static void passToken(FlowContext execution, Element source, SequenceFlow flow) {
     FlowNode target = flow.getTarget();
+    Element scope = source.getParent();
     boolean isJoin = target instanceof ParallelGateway || target instanceof InclusiveGateway;
     if (!isJoin || target.getIncoming().size() == 1) {
-      return true;
+      execution.getInterpreter().activateElement(scope, target);
+      return;
     }
-    Element scope = source.getParent();
     chargeTokenSearch(scope, target);
-    addTokens(scope, flow, 1);
-    if (!target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {
-      return false;
+    boolean hasTime = scope.getInstance().getClock().supportsLateSteps();
+    addTokens(scope, flow, 1, hasTime ? TokenTimes.getMillis(source) : 0);
+    if (target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {
+      activateJoin(execution, scope, target);
     }
-    consumeTokens(execution, scope, target);
-    return true;
   }
 
   /**
@@ -67,8 +67,8 @@ public final class Joins {
 
   /** Activates {@code gateway} with the tokens that it has. */
   public static void fireGateway(FlowContext execution, Element scope, FlowNode gateway) {
-    consumeTokens(execution, scope, gateway);
-    execution.getInterpreter().activateElement(scope, gateway);
+    // A branch that has ended elsewhere may have held the gateway.
+    TokenTimes.followScope(activateJoin(execution, scope, gateway), scope);
     // Another gateway may be ready too, and this one may never end.
     execution.getInterpreter().scheduleElement(scope);
   }
@@ -144,17 +144,36 @@ public final class Joins {
   /** Removes the tokens that one firing of {@code gateway} takes, and its incident. */
   public static void consumeTokens(FlowContext execution, Element scope, FlowNode gateway) {
     JoinIncidents.removeIncident(execution, scope, gateway.getIndex());
-    gateway.getIncoming().forEach(incoming -> addTokens(scope, incoming, -1));
+    gateway.getIncoming().forEach(incoming -> addTokens(scope, incoming, -1, 0));
+  }
+
+  /** Activates {@code gateway} with one token of each flow that has any. */
+  private static Element activateJoin(FlowContext execution, Element scope, FlowNode gateway) {
+    long latestMillis = 0;
+    for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
+      if (getFlow(scope, tokens).getTarget().equals(gateway)) {
+        // A token that arrived below feature level 5 has no time.
+        long millis =
+            tokens.getFirstMillis() == 0
+                ? scope.getInstance().getClock().getMillis()
+                : tokens.getFirstMillis();
+        latestMillis = Math.max(latestMillis, millis);
+      }
+    }
+    consumeTokens(execution, scope, gateway);
+    Element join = execution.getInterpreter().activateElement(scope, gateway);
+    TokenTimes.raiseMillis(join, latestMillis);
+    return join;
   }
 
   private static boolean hasToken(Element scope, SequenceFlow flow) {
     return IndexCounts.containsIndex(scope.getDetails().getJoinTokensList(), flow.getIndex());
   }
 
-  private static void addTokens(Element scope, SequenceFlow flow, int delta) {
+  private static void addTokens(Element scope, SequenceFlow flow, int delta, long millis) {
     ElementDetails.Builder record = scope.editDetails();
     List<IndexCount> tokens =
-        IndexCounts.addCount(record.getJoinTokensList(), flow.getIndex(), delta);
+        IndexCounts.addCount(record.getJoinTokensList(), flow.getIndex(), delta, millis);
     record.clearJoinTokens().addAllJoinTokens(tokens);
   }
 

@@ -91,6 +91,23 @@ public final class Correlator {
     return publishedKey;
   }
 
+  /** Makes the TTL of {@code message} count from now, also for the waits that have skipped it. */
+  public void restartTimeToLive(Channel channel, BufferedMessage message) {
+    if (channel.getUnansweredMessages().isHeld(message)) {
+      return;
+    }
+    long position = message.getPosition();
+    long nowMillis = execution.getTimeMillis();
+    channel.getLog().restartTimeToLive(position, position + 1, nowMillis);
+    long expiryMillis = nowMillis + message.getTimeToLiveMillis();
+    for (int index = 0, count = channel.getGroups().loadAndCount(); index < count; index++) {
+      SubscriberGroup group = channel.getGroups().getLoaded(index);
+      if (channel.getCursor(group).tryRaiseSkippedExpiry(position, expiryMillis)) {
+        requestMatch(channel, group, 0);
+      }
+    }
+  }
+
   /** Returns the key of the message that this transaction published, or 0. */
   public long getPublishedKey() {
     return publishedKey;
@@ -142,6 +159,7 @@ public final class Correlator {
               isEmbeddedHere ? "" : instance.getMailboxKey(),
               open.getCalledInstanceKey(),
               open.getWaitStartMillis());
+      subscriber.setFollowsTimer(open.getFollowsTimer());
       channel.addSubscriber(group, subscriber);
       if (channel.getName().equals(Channel.MAIN_KEY_NAME)) {
         // It gets no message, so it needs no position in a queue.

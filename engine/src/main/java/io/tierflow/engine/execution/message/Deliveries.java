@@ -2,6 +2,7 @@ package io.tierflow.engine.execution.message;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
@@ -38,8 +39,7 @@ final class Deliveries {
   /**
    * After this long, a returned delivery's receiver counts as unavailable, and delays no others.
    */
-  private static final long MAX_RETURNED_DELIVERY_MILLIS =
-      2 * DeliveryDelayEstimator.MIN_DELAY_MILLIS;
+  private static final long MAX_RETURNED_DELIVERY_MILLIS = 2 * SlotCommandTimes.TOLERANCE_MILLIS;
 
   private final MessageContext execution;
   private final Channel channel;

@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution.message;
 
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.execution.TransactionContext;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.state.message.BufferedMessage;
@@ -81,7 +82,7 @@ public final class LiveMessages {
     BufferedMessage first = log.findMessage(start);
     long nowMillis = execution.getTimeMillis();
     if (first != null
-        && nowMillis - first.getPublishTimeMillis() >= DeliveryDelayEstimator.MIN_DELAY_MILLIS) {
+        && nowMillis - first.getPublishTimeMillis() >= SlotCommandTimes.TOLERANCE_MILLIS) {
       log.restartTimeToLive(start, end, nowMillis);
     }
   }

@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A wait can take any number of messages, so the next wait's message is normally known only from
  * its answer. The channel therefore guesses that each takes one, and sends <em>trials</em>, which
  * the instances execute and discard. A trial passes if the wait is the instance's only undrained
- * one and ends with that message. Such an instance applies no other input until its delivery
- * arrives, so the delivery has the same outcome, and the passed subscribers at the head of the
- * queue get theirs together. Nothing else is matched until all have answered.
+ * one, and ends with that message without reading the clock or a random number. Such an instance
+ * applies no other input until its delivery arrives, so the delivery has the same outcome, and the
+ * passed subscribers at the head of the queue get theirs together. Nothing else is matched until
+ * all have answered.
  *
  * <p>A lost or failed trial costs its wait a round trip of its own. Each delivery is an ordinary
- * one, so no message is lost or repeated if an outcome differs, as it can by {@code now()}. See
- * journal/parallel-deliveries.md.
+ * one, so no message is lost or repeated if an outcome differs. See journal/parallel-deliveries.md.
  */
 final class ParallelDeliveries {
   private static final int MIN_FEATURE_LEVEL = 4;

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution.message;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.execution.TransactionContext;
+import io.tierflow.engine.execution.flow.TokenTimes;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StartSubscription;
@@ -28,7 +29,7 @@ public final class SignalSender {
     sendSignal(
         ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
         variables,
-        thrower.getInstance().getClock().getMillis());
+        TokenTimes.getMillis(thrower));
   }
 
   /**

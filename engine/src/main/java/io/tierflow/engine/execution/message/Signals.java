@@ -143,12 +143,12 @@ public final class Signals {
     if (thrower != null && thrower.isLive()) {
       InstanceClock clock = thrower.getInstance().getClock();
       int eventIndex = thrower.getNode().getIndex();
-      if (clock.hasFired(thrower, eventIndex)) {
-        // As with timers, each cycle must advance the clock.
-        clock.advanceTo(
-            execution.getSubscriptionBarrier().getArrivalMillis(thrower.getInstance(), outboxId));
-      }
-      clock.recordFiring(thrower, eventIndex);
+      // As with timers, an endless cycle must advance the clock.
+      long eventMillis =
+          clock.isAtRepetitionLimit(thrower, eventIndex)
+              ? execution.getSubscriptionBarrier().getArrivalMillis(thrower.getInstance(), outboxId)
+              : entry.getPurgeBoundMillis();
+      clock.beginRepeatableStep(eventMillis, thrower, eventIndex);
       execution.getInterpreter().completeElement(thrower);
     }
   }

@@ -3,6 +3,7 @@ package io.tierflow.engine.execution.message;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.SubscriptionBarrier;
@@ -10,7 +11,6 @@ import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
-import io.tierflow.engine.schema.Delivery;
 import io.tierflow.engine.schema.DrainingKey;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.OutboxRecord;
@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionCommands {
   /** An open that fails is repeated for this long, during which its wait misses no message. */
   private static final long MAX_FAILING_OPEN_MILLIS = 30_000;
+
+  /**
+   * A delivery that seems this old costs a round trip. A smaller lead of this slot's clock is not
+   * measured, and makes the next waits begin earlier.
+   */
+  private static final long MIN_PROBED_AGE_MILLIS = 2_000;
 
   private final MessageContext execution;
   private final SlotCommand command;
@@ -84,12 +90,13 @@ public final class SubscriptionCommands {
     draining.clearBlockedSubscription().clearBlockedSelectionKey();
   }
 
-  /** Sends the open again, with the delay that it has now. */
+  /** Answers a probe with a new copy of the open. */
   public void refreshOpen() {
     OutboxRecord entry = findOpenEntry();
     if (entry != null) {
       SlotCommand.Builder open = entry.getCommand().toBuilder();
-      open.setSentAtMillis(execution.getTimeMillis()).getOpenBuilder().setIsRefreshed(true);
+      open.setSentAtMillis(execution.getTimeMillis()).setProbeMillis(command.getProbeMillis());
+      open.getOpenBuilder().setIsRefreshed(true);
       sendAnswer(open);
     }
   }
@@ -138,6 +145,23 @@ public final class SubscriptionCommands {
     }
   }
 
+  /** Returns true if it has asked for a new copy of the delivery, which replaces this one. */
+  public boolean tryProbeClock() {
+    if (!SlotCommandTimes.needsProbe(command, MIN_PROBED_AGE_MILLIS, execution.getTransaction())) {
+      return false;
+    }
+    Subscription subscription =
+        findSubscription(execution.getState().findInstance(address.getInstance()));
+    if (subscription == null || hasAppliedAny(subscription)) {
+      return false;
+    }
+    sendAnswer(
+        SlotCommand.newBuilder()
+            .setRefreshDelivery(true)
+            .setProbeMillis(execution.getTimeMillis()));
+    return true;
+  }
+
   public void applyDelivery() {
     Instance instance = execution.getState().findInstance(address.getInstance());
     Subscription subscription = findSubscription(instance);
@@ -166,7 +190,9 @@ public final class SubscriptionCommands {
       return false;
     }
     applyBuffered(instance, subscription);
-    return hasAppliedAny(subscription) && findSubscription(instance) == null;
+    return hasAppliedAny(subscription)
+        && findSubscription(instance) == null
+        && !instance.isNondeterministic();
   }
 
   public void answerPassedTrial() {
@@ -308,16 +334,8 @@ public final class SubscriptionCommands {
   /** Returns whether the message was applied and the subscription is still open. */
   private boolean applyMessage(
       Instance instance, Subscription subscription, DeliveredMessage message, long arrivalMillis) {
-    Delivery delivery = command.getDelivery();
-    // The next message of release 0.1.0 did not wait for this one, and may have no TTL.
-    boolean isAcknowledgedEarly =
-        delivery.getIsAcknowledgedEarly()
-            || (!delivery.getIsLive() && delivery.getSelectionKey() == 0);
     long startMillis =
-        isAcknowledgedEarly
-            ? message.getMatchTimeMillis()
-            : DeliveryDelayEstimator.estimateStartMillis(
-                message.getMatchTimeMillis(), command.getSentAtMillis(), arrivalMillis);
+        SlotCommandTimes.toReceiverMillis(command, message.getMatchTimeMillis(), arrivalMillis);
     return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
         && findSubscription(instance) != null;
   }
@@ -340,9 +358,10 @@ public final class SubscriptionCommands {
     return command.getDelivery().getMessages(0).getKey() <= subscription.getLastAppliedMessageKey();
   }
 
+  /** Returns a time of this slot that is not after the channel's {@code publishMillis}. */
   private long estimateEarliestMillis(long publishMillis) {
-    return DeliveryDelayEstimator.estimateEarliestMillis(
-        publishMillis, command.getSentAtMillis(), execution.getTimeMillis());
+    return SlotCommandTimes.toReceiverMillis(command, publishMillis, execution.getTimeMillis())
+        - SlotCommandTimes.TOLERANCE_MILLIS;
   }
 
   private boolean isReturned() {

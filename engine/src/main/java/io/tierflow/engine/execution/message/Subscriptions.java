@@ -7,6 +7,7 @@ import io.tierflow.engine.execution.EventSubscriptions;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
+import io.tierflow.engine.execution.flow.TokenTimes;
 import io.tierflow.engine.execution.timer.TimerSteps;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.DetachedRecord;
@@ -87,7 +88,13 @@ public final class Subscriptions implements EventSubscriptions {
   private Subscription createSubscription(Element owner, String name, String correlationKey) {
     Subscription subscription =
         new Subscription(execution.getTransaction().generateKey(), name, correlationKey);
-    owner.getInstance().addSubscription(subscription);
+    Instance instance = owner.getInstance();
+    instance.addSubscription(subscription);
+    if (instance.getAttributes().getFirstUnseenSubscriptionKey() == 0
+        && !subscription.isDrained()
+        && execution.getTransaction().getFeatureLevel() >= 5) {
+      instance.editAttributes().setFirstUnseenSubscriptionKey(subscription.getKey());
+    }
     registerSubscription(owner, subscription);
     return subscription;
   }
@@ -188,7 +195,7 @@ public final class Subscriptions implements EventSubscriptions {
               .setSubscription(createAddress(subscription.process(), record))
               .setLastAppliedMessageKey(record.getLastAppliedMessageKey())
               .build();
-      if (record.isDrained() || shouldHoldUndrained(instance, close.getSubscription())) {
+      if (shouldHoldClose(instance, record, close.getSubscription())) {
         instance.editAttributes().addHeldCloses(close);
       } else {
         sendClose(close, false);
@@ -204,10 +211,11 @@ public final class Subscriptions implements EventSubscriptions {
     for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
       Instance instance = execution.getState().getLoadedInstance(index);
 
-      if (instance.getAttributes().getHeldClosesCount() > 0
+      boolean hasUnseen = instance.getAttributes().getFirstUnseenSubscriptionKey() != 0;
+      if ((hasUnseen || instance.getAttributes().getHeldClosesCount() > 0)
           && subscriptionBarrier.isSettled(instance)) {
         instance.getAttributes().getHeldClosesList().forEach(close -> sendClose(close, true));
-        instance.editAttributes().clearHeldCloses();
+        instance.editAttributes().clearHeldCloses().clearFirstUnseenSubscriptionKey();
       }
     }
   }
@@ -226,7 +234,7 @@ public final class Subscriptions implements EventSubscriptions {
     boolean isLive = owner.isLive();
     if (isLive) {
       subscription.setLastAppliedMessageKey(message.getKey());
-      instance.getClock().advanceTo(startMillis);
+      instance.getClock().beginStep(startMillis);
       TimerSteps.recordMessage(execution, instance);
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
@@ -260,11 +268,19 @@ public final class Subscriptions implements EventSubscriptions {
   }
 
   /**
-   * No client has seen an undrained subscription. Its subscriber stays only to keep new messages
-   * live, without which a loop over busy keys would never settle. One per channel suffices.
+   * No client has seen a subscription that is undrained, or was opened since its instance was last
+   * settled. Its subscriber stays only to keep new messages live, without which a loop over busy
+   * keys would never settle. One undrained subscriber per channel suffices.
    */
-  private static boolean shouldHoldUndrained(Instance instance, SubscriptionAddress address) {
+  private static boolean shouldHoldClose(
+      Instance instance, Subscription subscription, SubscriptionAddress address) {
     List<HeldClose> closes = instance.getAttributes().getHeldClosesList();
+    if (subscription.isDrained()) {
+      long firstUnseenKey = instance.getAttributes().getFirstUnseenSubscriptionKey();
+      return closes.size() < MAX_OPTIONAL_HELD_CLOSES
+          || firstUnseenKey == 0
+          || subscription.getKey() < firstUnseenKey;
+    }
     return closes.size() < MAX_OPTIONAL_HELD_CLOSES
         && closes.stream()
             .map(HeldClose::getSubscription)
@@ -312,6 +328,9 @@ public final class Subscriptions implements EventSubscriptions {
         OpenSubscription.newBuilder()
             .setWaitStartMillis(getWaitStartMillis(owner, subscription))
             .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
+            .setFollowsTimer(
+                execution.getSubscriptionBarrier().isInTimerStep(owner.getInstance())
+                    && execution.getTransaction().getFeatureLevel() >= 5)
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
     if (!isLocal(subscription)) {
@@ -335,7 +354,7 @@ public final class Subscriptions implements EventSubscriptions {
     if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
       return Long.MAX_VALUE;
     }
-    return owner.getInstance().getClock().getMillis();
+    return TokenTimes.getMillis(owner);
   }
 
   private boolean isLocal(Subscription subscription) {

@@ -234,7 +234,7 @@ public final class StartTimers {
     if (firedCount == 0) {
       addTimer(timer);
     } else if (firedCount != Long.MAX_VALUE) {
-      repeatTimer(timer.toBuilder().setFiredCount(firedCount - 1).build());
+      addTimer(calculator.resumeTimer(timer, firedCount));
     }
   }
 

@@ -41,7 +41,8 @@ public final class TimerSteps {
     if (firedDueMillis != 0
         && attributes.getTimerStepDueMillis() == 0
         && (!signals.isEmpty() || events.hasMessages())) {
-      attributes.setTimerStepDueMillis(Math.min(firedDueMillis, instance.getClock().getMillis()));
+      attributes.setTimerStepDueMillis(
+          Math.min(firedDueMillis, instance.getClock().getStepMillis()));
       execution.getDueTasks().putStepMarker(instance);
     }
     TimerProgress progress = execution.getServices().timerProgress();

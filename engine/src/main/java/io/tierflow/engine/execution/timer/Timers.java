@@ -62,8 +62,7 @@ public final class Timers {
     TimerSchedule cycle = parseCycle(timer);
     if (timer.getHasDates() && cycle != null && startMillis > calendarMillis) {
       // This occurrence was chosen while the calendar was ahead.
-      long nextMillis =
-          cycle.getNextDueMillis(calendarMillis, timer.getFiredCount(), calendarMillis);
+      long nextMillis = cycle.getResumedDueMillis(timer.getFiredCount(), calendarMillis);
       return startWait(timer.toBuilder(), cycle, nextMillis);
     }
     boolean beganBeforeError = startMillis <= offset.getCorrectedAtMillis();
@@ -92,11 +91,11 @@ public final class Timers {
   }
 
   /**
-   * Gives a timer that is due at once its event time: the later of its date and the logical time.
-   * An event that has already fired at that time is due 1 ms from now, so each cycle advances the
-   * clock.
+   * Gives a timer that is due at once its event time: the later of its date and {@code
+   * tokenMillis}. An event at its limit of repetitions is due 1 ms from now, so an endless cycle
+   * advances the clock.
    */
-  public TimerRecord recordStartDelay(Element owner, TimerRecord timer) {
+  public TimerRecord recordStartDelay(Element owner, TimerRecord timer, long tokenMillis) {
     boolean isPastDate = timer.getOverdueMillis() != 0;
     boolean isDueAtOnce = isPastDate || (timer.getWaitMillis() == 0 && timer.getFiredCount() == 0);
     if (!isDueAtOnce) {
@@ -104,10 +103,10 @@ public final class Timers {
     }
     InstanceClock clock = owner.getInstance().getClock();
     long dateMillis = timer.getHasDates() ? timer.getDueMillis() - timer.getOverdueMillis() : 0;
-    if (dateMillis <= clock.getMillis() && clock.hasFired(owner, timer.getEventIndex())) {
+    if (dateMillis <= tokenMillis && clock.isAtRepetitionLimit(owner, timer.getEventIndex())) {
       return setDueTime(timer.toBuilder(), calendarMillis + 1, false);
     }
-    long eventMillis = Math.max(dateMillis, clock.getMillis());
+    long eventMillis = Math.max(dateMillis, tokenMillis);
     return timer.toBuilder()
         .setStartDelayMillis(Math.max(0, timer.getDueMillis() - eventMillis))
         .build();
@@ -135,6 +134,15 @@ public final class Timers {
         next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
   }
 
+  /** Returns the new {@code timer} as it continues after {@code firedCount} earlier firings. */
+  public TimerRecord resumeTimer(TimerRecord timer, long firedCount) {
+    TimerRecord.Builder resumed = timer.toBuilder().setFiredCount(firedCount);
+    TimerSchedule cycle = parseCycle(timer);
+    return cycle == null
+        ? resumed.setDueMillis(TimerSchedule.NEVER).build()
+        : startWait(resumed, cycle, cycle.getResumedDueMillis(firedCount, calendarMillis));
+  }
+
   private TimerRecord restartCycle(
       TimerRecord.Builder timer, FlowNode event, VariableLookup variables, long nowMillis)
       throws EvaluationException {
@@ -143,8 +151,7 @@ public final class Timers {
       return timer.setDueMillis(TimerSchedule.NEVER).build();
     }
     timer.setCycle(Objects.requireNonNull(cycle.getCycleText(nowMillis)));
-    return startWait(
-        timer, cycle, cycle.getNextDueMillis(nowMillis, timer.getFiredCount(), nowMillis));
+    return startWait(timer, cycle, cycle.getResumedDueMillis(timer.getFiredCount(), nowMillis));
   }
 
   /** Release 0.1.0 stored neither the length nor the kind of a wait. */
@@ -158,7 +165,7 @@ public final class Timers {
     // Without a schedule, the wait counts from the epoch, so that it never ends early.
     long endMillis = calendarMillis + getCalendarDueMillis(timer);
     if (cycle != null) {
-      endMillis = cycle.getNextDueMillis(calendarMillis, timer.getFiredCount(), calendarMillis);
+      endMillis = cycle.getResumedDueMillis(timer.getFiredCount(), calendarMillis);
     } else if (getDefinition(event).kind() == TimerDefinition.Kind.DURATION) {
       try {
         TimerSchedule schedule = getDefinition(event).evaluateSchedule(variables, calendarMillis);

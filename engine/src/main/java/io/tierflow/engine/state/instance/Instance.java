@@ -67,6 +67,7 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
 
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
+  private boolean isNondeterministic;
 
   /** These are null until this transaction uses them. */
   private @Nullable MinimumTree lateTimers;
@@ -342,6 +343,15 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
   /** Returns whether this transaction created the instance. */
   public boolean isNew() {
     return stored.isEmpty();
+  }
+
+  /** Returns whether this transaction's steps have read the clock or drawn a random number. */
+  public boolean isNondeterministic() {
+    return isNondeterministic;
+  }
+
+  void markNondeterministic() {
+    isNondeterministic = true;
   }
 
   public void setVariableListener(@Nullable VariableListener listener) {

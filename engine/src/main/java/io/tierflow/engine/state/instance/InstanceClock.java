@@ -1,14 +1,26 @@
 package io.tierflow.engine.state.instance;
 
 import io.tierflow.engine.schema.FiredEvent;
+import io.tierflow.engine.schema.InstanceAttributes;
 
 /**
- * The logical time of an instance: the latest event time among the inputs that it has applied. Each
- * wait begins at that time, so a delay of an input does not change which messages its waits take. A
+ * The logical time of an instance: the latest event time among the inputs that it has applied. A
  * call's event time is its arrival, a timer's is its due time, and a delivery's is its match time.
  * All are slot times. See journal/instance-clock.md.
+ *
+ * <p>A delayed delivery can follow an input with a later event time. Its steps are then
+ * <em>late</em>: they count from their own event time, so the delay does not change which messages
+ * their waits take.
  */
 public final class InstanceClock {
+  private static final int MIN_FEATURE_LEVEL = 5;
+
+  /**
+   * No rule can tell whether a cycle ends, and an endless one must not hold signals and the purge
+   * bound for ever. So an event repeats at most this often at one logical time.
+   */
+  private static final int MAX_REPETITION_COUNT = 32;
+
   private final Instance instance;
   private final long nowMillis;
 
@@ -22,13 +34,28 @@ public final class InstanceClock {
     return instance.logicalMillis == 0 ? nowMillis : instance.logicalMillis;
   }
 
+  /** Returns whether the feature level permits late steps, and the records that they need. */
+  public boolean supportsLateSteps() {
+    return instance.getState().getTransaction().getFeatureLevel() >= MIN_FEATURE_LEVEL;
+  }
+
+  public boolean isStepLate() {
+    return instance.getAttributes().getStepMillis() != 0;
+  }
+
+  /** Returns the time from which the present steps count. */
+  public long getStepMillis() {
+    return isStepLate() ? instance.getAttributes().getStepMillis() : getMillis();
+  }
+
   /** Sets the time of a new instance, before its first step. */
   public void startAt(long eventMillis) {
     instance.logicalMillis = Math.min(eventMillis, nowMillis);
   }
 
-  /** Must precede the steps of each input that changes the instance. */
+  /** Must precede the steps of a call, which follow all earlier inputs. */
   public void advanceTo(long eventMillis) {
+    endStep();
     long millis = Math.min(eventMillis, nowMillis);
     if (millis > instance.logicalMillis) {
       instance.logicalMillis = millis;
@@ -38,24 +65,62 @@ public final class InstanceClock {
     }
   }
 
-  /** Notes that an event without a time of its own has occurred at the present logical time. */
-  public void recordFiring(Element owner, int eventIndex) {
-    if (!hasFired(owner, eventIndex)) {
-      instance.editAttributes().addFiredEvents(createFiredEvent(owner, eventIndex));
+  /** Must precede the steps of any other input, which count from {@code eventMillis}. */
+  public void beginStep(long eventMillis) {
+    advanceTo(eventMillis);
+    if (eventMillis < instance.logicalMillis && supportsLateSteps()) {
+      instance.editAttributes().setStepMillis(eventMillis);
     }
   }
 
-  public boolean hasFired(Element owner, int eventIndex) {
-    return instance
-        .getAttributes()
-        .getFiredEventsList()
-        .contains(createFiredEvent(owner, eventIndex));
+  /** Like {@link #beginStep}, for an event that may have no time of its own. Counts its firing. */
+  public void beginRepeatableStep(long eventMillis, Element owner, int eventIndex) {
+    // A cycle that has reached the limit advances the clock with each further repetition.
+    boolean isAtLimit = isAtRepetitionLimit(owner, eventIndex);
+    beginStep(eventMillis);
+    int index = findFiredIndex(owner, eventIndex);
+    InstanceAttributes.Builder attributes = instance.editAttributes();
+    FiredEvent.Builder fired =
+        index < 0
+            ? attributes
+                .addFiredEventsBuilder()
+                .setDefinitionKey(owner.getDefinition().getKey())
+                .setEventIndex(eventIndex)
+            : attributes.getFiredEventsBuilder(index);
+    if (isAtLimit) {
+      fired.setRepetitionCount(getMaxRepetitionCount());
+    } else if (index >= 0) {
+      fired.setRepetitionCount(fired.getRepetitionCount() + 1);
+    }
   }
 
-  private static FiredEvent createFiredEvent(Element owner, int eventIndex) {
-    return FiredEvent.newBuilder()
-        .setDefinitionKey(owner.getDefinition().getKey())
-        .setEventIndex(eventIndex)
-        .build();
+  /** Must follow the last step of an input. */
+  public void endStep() {
+    if (isStepLate()) {
+      instance.editAttributes().clearStepMillis();
+    }
+  }
+
+  /** Returns whether the event's next firing must advance the clock to the real time. */
+  public boolean isAtRepetitionLimit(Element owner, int eventIndex) {
+    int index = findFiredIndex(owner, eventIndex);
+    return index >= 0
+        && instance.getAttributes().getFiredEvents(index).getRepetitionCount()
+            >= getMaxRepetitionCount();
+  }
+
+  private int getMaxRepetitionCount() {
+    return supportsLateSteps() ? MAX_REPETITION_COUNT : 0;
+  }
+
+  private int findFiredIndex(Element owner, int eventIndex) {
+    for (int index = 0; index < instance.getAttributes().getFiredEventsCount(); index++) {
+      FiredEvent fired = instance.getAttributes().getFiredEvents(index);
+      if (fired.getEventIndex() == eventIndex
+          && fired.getDefinitionKey() == owner.getDefinition().getKey()) {
+        return index;
+      }
+    }
+    return -1;
   }
 }

@@ -117,10 +117,16 @@ public final class VariableScope implements VariableLookup {
   /** Derives the bits from a new key and the time, so that a simulation is repeatable. */
   @Override
   public long nextRandomLong() {
+    element.getInstance().markNondeterministic();
     Transaction transaction = state.getTransaction();
     // The time is mixed first, or its bits could cancel those in which two keys differ.
     long timeBits = new SplittableRandom(transaction.getTimeMillis()).nextLong();
     return new SplittableRandom(transaction.generateKey() ^ timeBits).nextLong();
+  }
+
+  @Override
+  public void recordClockRead() {
+    element.getInstance().markNondeterministic();
   }
 
   public byte @Nullable [] findLocal(String name) {

@@ -39,6 +39,11 @@ final class Version3TimeMigration {
     }
     instance.getClock().advanceTo(inputMillis);
     ElementDetails.Builder migrated = details.toBuilder();
+    if (instance.getClock().supportsLateSteps()) {
+      migrated
+          .setTokenMillis(details.getLegacyMinStartMillis())
+          .setLatestCompletionMillis(details.getLegacyMinEndMillis());
+    }
     for (TimerRecord.Builder timer : migrated.getTimersBuilderList()) {
       if (timer.getLegacyIsStartedLate()) {
         timer.setStartDelayMillis(timer.getOverdueMillis()).clearLegacyIsStartedLate();

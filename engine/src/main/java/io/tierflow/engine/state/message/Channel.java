@@ -6,6 +6,7 @@ import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.ChannelAttributesOrBuilder;
 import io.tierflow.engine.schema.ChannelRef;
@@ -224,7 +225,9 @@ public final class Channel {
    */
   public boolean isMatch(Subscriber subscriber, BufferedMessage message) {
     return message.getPosition() >= subscriber.getOpenPosition()
-        || getUnansweredMessages().expiresAfter(message, subscriber.getWaitStartMillis());
+        || getUnansweredMessages().expiresAfter(message, subscriber.getWaitStartMillis())
+        || (subscriber.followsTimer
+            && message.getMatchBoundMillis() > subscriber.getWaitStartMillis());
   }
 
   /** Removes the skipped ranges that are not needed from {@code limitMillis} on. */
@@ -385,6 +388,9 @@ public final class Channel {
    */
   private long findPredecessor(SubscriberGroup group, Subscriber subscriber) {
     long key = group.lastSubscriberKey;
+    if (key != 0 && tryQueueByArrival(group, subscriber, getSubscriber(key))) {
+      return key;
+    }
     for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
       if (key == 0 || !subscriber.waitsLongerThan(getSubscriber(key))) {
         return key;
@@ -405,6 +411,27 @@ public final class Channel {
     }
     subscriber.waitStartMillis = getSubscriber(group.lastSubscriberKey).getWaitStartMillis();
     return group.lastSubscriberKey;
+  }
+
+  /**
+   * A wait that began within the tolerance queues behind those of other instances, so that no clock
+   * decides their order, unless that costs {@code subscriber} its next buffered message.
+   */
+  private boolean tryQueueByArrival(SubscriberGroup group, Subscriber subscriber, Subscriber last) {
+    long ageMillis = state.getTransaction().getTimeMillis() - subscriber.waitStartMillis;
+    if (subscriber.waitStartMillis >= last.waitStartMillis
+        || ageMillis >= SlotCommandTimes.TOLERANCE_MILLIS
+        || subscriber.getRootInstanceKey() == last.getRootInstanceKey()) {
+      return false;
+    }
+    MessageLog.SearchResult next = getCursor(group).searchFirst(subscriber);
+    boolean keepsMessage =
+        next.position() >= subscriber.getOpenPosition()
+            || (next.message() != null && isMatch(last, next.message()));
+    if (keepsMessage) {
+      subscriber.waitStartMillis = last.waitStartMillis;
+    }
+    return keepsMessage;
   }
 
   private void linkSubscribers(SubscriberGroup group, long previousKey, long nextKey) {

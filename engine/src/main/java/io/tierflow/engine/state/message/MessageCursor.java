@@ -82,6 +82,19 @@ public final class MessageCursor {
     splitRange(position, position + 1, skippedExpiryMillis);
   }
 
+  /** Notes the later expiry of the message at {@code position}. Returns false unless skipped. */
+  public boolean tryRaiseSkippedExpiry(long position, long expiryMillis) {
+    int index = findRangeIndex(position);
+    if (index == record.skippedRanges.size()
+        || record.skippedRanges.get(index).getStartPosition() > position) {
+      return false;
+    }
+    SkippedRange range = record.skippedRanges.get(index);
+    long maxMillis = Math.max(range.getMaxExpiryMillis(), expiryMillis);
+    record.skippedRanges.set(index, range.toBuilder().setMaxExpiryMillis(maxMillis).build());
+    return true;
+  }
+
   private SearchResult searchRange(
       Subscriber subscriber, long start, long end, long maxExpiryMillis) {
     long firstCandidate =

@@ -143,11 +143,11 @@ public final class MessageLog {
         : getMaxExpiryMillis();
   }
 
-  /** Returns a time at which every retained message that is not held has expired. */
+  /** Returns a time from which no new wait matches a retained message that is not held. */
   public long getMaxExpiryMillis() {
     long expiryMillis = maxPageExpiryMillis;
     for (BufferedMessage message : tail) {
-      expiryMillis = Math.max(expiryMillis, message.getExpiryMillis());
+      expiryMillis = Math.max(expiryMillis, message.getMatchBoundMillis());
     }
     return expiryMillis;
   }

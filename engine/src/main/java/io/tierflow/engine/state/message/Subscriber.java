@@ -15,6 +15,7 @@ public final class Subscriber {
   private final long calledInstanceKey;
   private final ConsumerCursor cursor = new ConsumerCursor();
   long waitStartMillis;
+  boolean followsTimer;
   long openPosition;
   long previousKey;
   long nextKey;
@@ -68,11 +69,20 @@ public final class Subscriber {
     return calledInstanceKey == 0 ? rootInstanceKey : calledInstanceKey;
   }
 
+  public boolean isCalled() {
+    return calledInstanceKey != 0;
+  }
+
   public long getWaitStartMillis() {
     return waitStartMillis;
   }
 
-  /** The start of a wait includes its open's transit, so keys order one instance's calls. */
+  /** See {@code OpenSubscription.follows_timer}. */
+  public void setFollowsTimer(boolean followsTimer) {
+    this.followsTimer = followsTimer;
+  }
+
+  /** One instance's calls can begin to wait at the same time, so their keys order them. */
   boolean waitsLongerThan(Subscriber other) {
     if (rootInstanceKey == other.rootInstanceKey && calledInstanceKey != other.calledInstanceKey) {
       return getKey() < other.getKey();
@@ -111,6 +121,7 @@ public final class Subscriber {
     subscriber.previousKey = reader.readKey();
     subscriber.nextKey = reader.readKey();
     subscriber.cursor.decode(reader);
+    subscriber.followsTimer = reader.getVersion() >= 5 && reader.readLong() != 0;
     return subscriber;
   }
 
@@ -124,5 +135,8 @@ public final class Subscriber {
     writer.writeKey(previousKey);
     writer.writeKey(nextKey);
     cursor.encode(writer);
+    if (writer.getVersion() >= 5) {
+      writer.writeLong(followsTimer ? 1 : 0);
+    }
   }
 }

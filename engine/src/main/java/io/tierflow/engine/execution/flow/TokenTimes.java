@@ -1,0 +1,67 @@
+package io.tierflow.engine.execution.flow;
+
+import io.tierflow.engine.schema.ElementDetails;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.InstanceClock;
+
+/**
+ * The logical time of a token, at which its waits begin: the latest event time among the inputs
+ * that it follows. Outside a {@linkplain InstanceClock late step}, that is the instance's clock. In
+ * a late step, a token that passes a join or leaves a scope follows the other branches too.
+ */
+public final class TokenTimes {
+  private TokenTimes() {}
+
+  public static long getMillis(Element element) {
+    InstanceClock clock = element.getInstance().getClock();
+    if (!clock.isStepLate()) {
+      return clock.getMillis();
+    }
+    long millis = Math.max(clock.getStepMillis(), element.getDetails().getTokenMillis());
+    return element.hasLiveChildren() ? millis : Math.max(millis, getLatestMillis(element));
+  }
+
+  /** Makes the token of {@code element} follow an input at {@code millis}. */
+  public static void raiseMillis(Element element, long millis) {
+    InstanceClock clock = element.getInstance().getClock();
+    if (clock.isStepLate()
+        && millis > Math.max(clock.getStepMillis(), element.getDetails().getTokenMillis())) {
+      element.editDetails().setTokenMillis(millis);
+    }
+  }
+
+  /** Makes the token of {@code element} follow the start of {@code owner}. */
+  static void followStart(Element element, Element owner) {
+    if (element.getInstance().getClock().isStepLate()) {
+      raiseMillis(element, owner.getDetails().getTokenMillis());
+    }
+  }
+
+  /** Makes the token of {@code element} follow everything that has happened in {@code scope}. */
+  static void followScope(Element element, Element scope) {
+    if (element.getInstance().getClock().isStepLate()) {
+      raiseMillis(element, getLatestMillis(scope));
+    }
+  }
+
+  /** Notes the completion of {@code element} in its enclosing scopes. The root has the clock. */
+  static void recordCompletion(Element element) {
+    if (element.getParent().isRoot() || !element.getInstance().getClock().supportsLateSteps()) {
+      return;
+    }
+    long millis = getMillis(element);
+    for (Element scope = element.getParent();
+        !scope.isRoot() && getLatestMillis(scope) < millis;
+        scope = scope.getParent()) {
+      scope.editDetails().setLatestCompletionMillis(millis);
+    }
+  }
+
+  private static long getLatestMillis(Element scope) {
+    return scope.isRoot()
+        ? scope.getInstance().getClock().getMillis()
+        : scope
+            .getDetails(ElementDetails.LATEST_COMPLETION_MILLIS_FIELD_NUMBER)
+            .getLatestCompletionMillis();
+  }
+}
