@@ -1,5 +1,7 @@
 # One logical clock per instance
 
+[A later entry](committed-times.md) changes rules 2 and 3 for delayed deliveries and repeated timers.
+
 ## Problem
 
 Release 0.3.0 listed eight wrong answers about time and order, with 17 expected failures. They had three causes.

@@ -63,7 +63,7 @@ class CommittedTimeTest extends EngineFixture {
   }
 
   @Test
-  void previousFeatureLevelSendsNoProbeAndNoTimerFlag() {
+  void previousFeatureLevelSendsNoProbe() {
     cluster.featureLevel = 4;
     List<SlotCommand> commands = new ArrayList<>();
     cluster.slotCommandInterceptor =
@@ -77,9 +77,7 @@ class CommittedTimeTest extends EngineFixture {
     cluster.runFor(30_000);
 
     assertThat(client.activateJobs("received")).hasSize(1);
-    assertThat(commands)
-        .noneMatch(command -> command.getProbeMillis() != 0)
-        .noneMatch(command -> command.getOpen().getFollowsTimer());
+    assertThat(commands).noneMatch(command -> command.getProbeMillis() != 0);
   }
 
   @ParameterizedTest
@@ -132,6 +130,14 @@ class CommittedTimeTest extends EngineFixture {
     assertThat(runOutage(branch)).containsExactly("received");
   }
 
+  /** Release 0.4.0 could not continue a late step. */
+  @Test
+  void previousFeatureLevelBeginsEachWaitAtTheClockOfItsInstance() {
+    cluster.featureLevel = 4;
+
+    assertThat(runOutage(connectItems(START, REMOTE_WAIT, LAST_WAIT))).containsExactly("last");
+  }
+
   /** The instance does not store which of its branches could have reached the join. */
   @Test
   @ExpectedFailure(message = "elements behind the join")
@@ -155,21 +161,6 @@ class CommittedTimeTest extends EngineFixture {
   @ExpectedFailure(message = "elements behind the loop")
   void anyNumberOfRepeatedPastDatesTakesNoLogicalTime() {
     assertThat(repeatPastDates(100)).as("elements behind the loop").containsExactly("received");
-  }
-
-  /** The timer is due at 3 s, and its partition has no leader until 20 s. */
-  @ParameterizedTest
-  @CsvSource({"2000, remoteWait", "4000, received"})
-  void messageWithoutTtlReachesOnlyTheWaitOfATimerThatWasDue(
-      long publishMillis, String expectedId) {
-    long key = deployAndStart(VARIABLES, connectItems(START, DELAY, REMOTE_WAIT, RECEIVED));
-    cluster.nowMillis += publishMillis;
-    client.publishMessage("scan", "remote", 0, "{}");
-    cluster.advanceTime(20_000 - publishMillis);
-
-    assertThat(client.getActiveElementIds(key)).containsExactly(expectedId);
-    client.cancelInstance(key);
-    cluster.assertNoRecordRemains();
   }
 
   @ParameterizedTest

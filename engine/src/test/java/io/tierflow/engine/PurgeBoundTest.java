@@ -15,7 +15,13 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.bpmn.model.CaughtNames;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.hold.Holds;
+import io.tierflow.engine.index.DueIndex;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
@@ -95,6 +101,24 @@ class PurgeBoundTest extends EngineFixture {
     cluster.blockedSlots.clear();
 
     assertFirstValueIsReceived(key);
+  }
+
+  @Test
+  void stepBeyondTheTrackedOnesHoldsThePurgeBound() {
+    EngineHost host = cluster.getOwner(0);
+    DueIndex index =
+        new DueIndex(host, new DueIndex.Settings(RecordKind.DUE_TASK, 0, 1), (_, _) -> {});
+    TimerProgress progress = new TimerProgress(host, index, new Holds(host).getInputs());
+    var events = new TimerProgress.CaughtEvents(CaughtNames.NONE, true);
+    int stepCount = 101_000;
+    for (int step = 0; step < stepCount; step++) {
+      progress.onUnsettled(
+          Keys.createKey(0, Keys.FIRST_COUNTER + step),
+          events,
+          index.startKey(0, cluster.nowMillis - step).build());
+    }
+
+    assertThat(progress.getPurgeBoundMillis()).isEqualTo(cluster.nowMillis - stepCount + 1);
   }
 
   @Test

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -158,6 +159,18 @@ class TimerOrderTest extends EngineFixture {
   }
 
   @Test
+  void publicationWithoutTtlReachesAWaitOnceItsLateTimerHasFired() {
+    publishAfterDueTime("remote", 0, false);
+    assertThat(new MessageClient(client).listMessages("remote")).isEmpty();
+
+    client.publishMessage("scan", "remote", 0, "{}");
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  /** See journal/bugs/message-without-ttl-misses-overdue-timer.md. */
+  @Test
+  @ExpectedFailure(message = "elements after the publication")
   void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins() {
     assertThat(publishAfterDueTime("remote", 0, false))
         .as("elements after the publication")

@@ -286,11 +286,6 @@ public final class SubscriptionBarrier implements InputBarrier {
     timerDueMillis = dueMillis;
   }
 
-  /** Returns whether the present steps of {@code instance} follow from a timer. */
-  public boolean isInTimerStep(Instance instance) {
-    return timerDueMillis != 0 || instance.getAttributes().getTimerStepDueMillis() != 0;
-  }
-
   @Override
   public void onTimerStarted(Instance instance, TimerRecord timer) {
     long delayMillis = timer.getStartDelayMillis();

@@ -159,7 +159,6 @@ public final class Correlator {
               isEmbeddedHere ? "" : instance.getMailboxKey(),
               open.getCalledInstanceKey(),
               open.getWaitStartMillis());
-      subscriber.setFollowsTimer(open.getFollowsTimer());
       channel.addSubscriber(group, subscriber);
       if (channel.getName().equals(Channel.MAIN_KEY_NAME)) {
         // It gets no message, so it needs no position in a queue.

@@ -328,9 +328,6 @@ public final class Subscriptions implements EventSubscriptions {
         OpenSubscription.newBuilder()
             .setWaitStartMillis(getWaitStartMillis(owner, subscription))
             .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
-            .setFollowsTimer(
-                execution.getSubscriptionBarrier().isInTimerStep(owner.getInstance())
-                    && execution.getTransaction().getFeatureLevel() >= 5)
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
     if (!isLocal(subscription)) {

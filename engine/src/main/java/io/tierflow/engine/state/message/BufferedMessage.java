@@ -3,7 +3,6 @@ package io.tierflow.engine.state.message;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordWriter;
-import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,19 +66,12 @@ public final class BufferedMessage {
     return publishTimeMillis;
   }
 
-  /** Returns the first instant at which the TTL has ended, or 0 without a TTL. */
+  /**
+   * Returns the first instant at which the TTL has ended, or 0 without a TTL. Such a message is
+   * dropped once it is no longer live, and no delayed wait can match it.
+   */
   public long getExpiryMillis() {
     return timeToLiveMillis == 0 ? 0 : publishTimeMillis + restartDelayMillis + timeToLiveMillis;
-  }
-
-  /**
-   * Returns a time before which a wait must have begun to match this message, unless it is held.
-   * Without a TTL, only the wait behind a timer matches, which was then overdue at the publication.
-   */
-  long getMatchBoundMillis() {
-    return timeToLiveMillis == 0
-        ? publishTimeMillis - SlotCommandTimes.TOLERANCE_MILLIS
-        : getExpiryMillis();
   }
 
   public long getTimeToLiveMillis() {

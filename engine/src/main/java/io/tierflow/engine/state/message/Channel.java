@@ -225,9 +225,7 @@ public final class Channel {
    */
   public boolean isMatch(Subscriber subscriber, BufferedMessage message) {
     return message.getPosition() >= subscriber.getOpenPosition()
-        || getUnansweredMessages().expiresAfter(message, subscriber.getWaitStartMillis())
-        || (subscriber.followsTimer
-            && message.getMatchBoundMillis() > subscriber.getWaitStartMillis());
+        || getUnansweredMessages().expiresAfter(message, subscriber.getWaitStartMillis());
   }
 
   /** Removes the skipped ranges that are not needed from {@code limitMillis} on. */

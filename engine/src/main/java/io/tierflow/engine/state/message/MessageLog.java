@@ -143,11 +143,11 @@ public final class MessageLog {
         : getMaxExpiryMillis();
   }
 
-  /** Returns a time from which no new wait matches a retained message that is not held. */
+  /** Returns a time at which every retained message that is not held has expired. */
   public long getMaxExpiryMillis() {
     long expiryMillis = maxPageExpiryMillis;
     for (BufferedMessage message : tail) {
-      expiryMillis = Math.max(expiryMillis, message.getMatchBoundMillis());
+      expiryMillis = Math.max(expiryMillis, message.getExpiryMillis());
     }
     return expiryMillis;
   }

@@ -15,7 +15,6 @@ public final class Subscriber {
   private final long calledInstanceKey;
   private final ConsumerCursor cursor = new ConsumerCursor();
   long waitStartMillis;
-  boolean followsTimer;
   long openPosition;
   long previousKey;
   long nextKey;
@@ -77,11 +76,6 @@ public final class Subscriber {
     return waitStartMillis;
   }
 
-  /** See {@code OpenSubscription.follows_timer}. */
-  public void setFollowsTimer(boolean followsTimer) {
-    this.followsTimer = followsTimer;
-  }
-
   /** One instance's calls can begin to wait at the same time, so their keys order them. */
   boolean waitsLongerThan(Subscriber other) {
     if (rootInstanceKey == other.rootInstanceKey && calledInstanceKey != other.calledInstanceKey) {
@@ -121,7 +115,6 @@ public final class Subscriber {
     subscriber.previousKey = reader.readKey();
     subscriber.nextKey = reader.readKey();
     subscriber.cursor.decode(reader);
-    subscriber.followsTimer = reader.getVersion() >= 5 && reader.readLong() != 0;
     return subscriber;
   }
 
@@ -135,8 +128,5 @@ public final class Subscriber {
     writer.writeKey(previousKey);
     writer.writeKey(nextKey);
     cursor.encode(writer);
-    if (writer.getVersion() >= 5) {
-      writer.writeLong(followsTimer ? 1 : 0);
-    }
   }
 }

@@ -97,7 +97,7 @@ public final class UnansweredMessages {
   long getSkippedExpiryMillis(BufferedMessage message) {
     return mayContainMessageBefore(message.getPosition() + 1)
         ? Math.max(getHeldExpiryMillis(message), message.getPublishTimeMillis())
-        : message.getMatchBoundMillis();
+        : message.getExpiryMillis();
   }
 
   /** Gives each message that a record of version 3 names a generation of its own. */

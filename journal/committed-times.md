@@ -1,0 +1,41 @@
+# Waits begin at committed times
+
+## Problem
+
+One pause of the cluster made 16 to 25 of 32 instances with a delivery in transit miss their next acknowledged message. [The instance clock](instance-clock.md) gave each input an event time, but
+a command between slots carried that time as a delay, `sent_at - start`, which the receiver subtracted from its own time. The time in a socket or a queue therefore moved the wait, without a bound.
+`OutageEquivalenceTest` only dropped commands, and a resend has the true delay, so it never showed this.
+
+## Options
+
+| Design | Outcome |
+| --- | --- |
+| Ask again for each copy that seems old, as opens did | The second copy can be held too. Not built |
+| Use the sender's time as it is | Exact for equal clocks. With 900 ms between two partitions, it revives expired messages and loses others (`clock-free-expiry`) |
+| Keep a measured difference per pair of partitions | Results would depend on volatile state, which is stale after a step of the calendar. Not built |
+| **Use the sender's time, and apply only the difference that causality proves** | Chosen |
+
+## Rules
+
+1. **Conversion** (`SlotCommandTimes.toReceiverMillis`). A command is sent before it arrives, and after the probe that it answers. That bounds the difference of the clocks, and the receiver takes the value in those bounds that is nearest to 0.
+   With equal clocks that is 0 after any delay. If the receiver is ahead, the error makes the wait earlier and keeps the message. If it is behind, a delayed command can make the wait later by at most the difference.
+2. **Probes** only measure. An open that seems 500 ms old gets one if its channel has a message that may have expired since. A delivery gets one from 2 s, the size of a step of the calendar, so that a queue under overload does not double the deliveries.
+3. **Tokens** (`TokenTimes`). An input that is older than its instance's clock is a *late step*, and counts from its own time. A join stores the time of each waiting token, and a scope that of its latest completion. A token that passes either takes the later time.
+   Other steps read none of this. Release 0.3.0 had such times without the clock, and they could not order inputs; the clock still does that.
+4. **Queues.** An open that is under 500 ms old still queues by arrival, unless that costs it a buffered message. Otherwise a clock that is 10 ms behind would let a later instance pass an acknowledged one.
+   My first version compared the two starts instead of the age, and kept a delayed open behind 40 later ones.
+
+`DeliveryDelayEstimator` and both exceptions for the messages of 0.1.0 are deleted.
+
+Rule 1 needs no new field, so it applies at feature level 4, in each partition whose leader has this release. Probes and token times need level 5. Without a probe, a receiver whose clock is ahead keeps messages longer.
+A join token from level 4 counts as the instance's clock.
+
+## Evidence
+
+`OutageEquivalenceTest` now also holds every command of the outage until its end, and each later one for up to 4 minutes, so they arrive in any order. A further test compares that run with one in which all keys share the instance's slot.
+
+## What remains
+
+- An inclusive join with an unused flow counts from the latest completion in its scope, even of an unrelated branch. A completion does not record which joins it could have reached.
+- [A loop repeats a past date 32 times](bugs/repeated-past-date-misses-message.md) at one logical time.
+- A message for an existing wait still follows a deadline that fires while its delivery is delayed. Its publication is unanswered until then.
