@@ -37,5 +37,5 @@ A join token from level 4 counts as the instance's clock.
 ## What remains
 
 - An inclusive join with an unused flow counts from the latest completion in its scope, even of an unrelated branch. A completion does not record which joins it could have reached.
-- [A loop repeats a past date 32 times](bugs/repeated-past-date-misses-message.md) at one logical time.
+- [A loop repeats a past date 50 times](bugs/repeated-past-date-misses-message.md) at one logical time.
 - A message for an existing wait still follows a deadline that fires while its delivery is delayed. Its publication is unanswered until then.

@@ -6,18 +6,18 @@
 
 **Cause.** The second firing of an event at one logical time counted as an endless cycle, and advanced the clock to the real time.
 
-**Fix.** An event repeats 32 times at one logical time. Only then does each further repetition advance the clock. This is a partial fix: a longer loop over past dates still misses the message, and has an expected failure.
+**Fix.** An event repeats 50 times at one logical time. Only then does each further repetition advance the clock. This is a partial fix: a longer loop over past dates still misses the message, and has an expected failure.
 
 Some bound must remain for a cycle of gateways. No rule can tell whether it ends, and while it keeps its logical time, it holds the purge of the whole cluster and the signals that its process catches.
 
 | Bound | Outcome |
 | --- | --- |
 | 100 | A loop over a throw event held the watermark for over 5 s (`PurgeBoundTest`) |
-| 50 | A loop over `PT0S` delayed a signal by 1.1 s (`SignalAfterTimerTest`) |
-| **32** | Both pass |
-| None for a multi-instance, which is finite | Not built. Each repetition takes a tick, so the calls of an instance with 100,000 items would wait half an hour. It needs one time for the order of inputs and another for waits |
+| 50 or 32, one repetition per tick | A loop over `PT0S` delayed a signal by 1.1 s (`SignalAfterTimerTest`) |
+| **50, without waiting for a tick** | Both pass |
+| None for a multi-instance, which is finite | Not built. The calls of an instance with 100,000 items, and the signals that it catches, would wait for all of them. It needs one time for the order of inputs and another for waits |
 | An incident at the bound | Not built. Endless loops over `PT0S` work today |
 
-**Cost.** A new endless loop delays the signals that its process catches by up to 0.7 s, once.
+**Cost.** An endless loop over a past date takes 50 further transactions after each input of its instance.
 
 **Test.** `CommittedTimeTest.repeatedPastDatesTakeNoLogicalTime`.

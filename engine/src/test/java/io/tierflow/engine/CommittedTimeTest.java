@@ -152,7 +152,7 @@ class CommittedTimeTest extends EngineFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 33})
+  @ValueSource(ints = {2, 51})
   void repeatedPastDatesTakeNoLogicalTime(int itemCount) {
     assertThat(repeatPastDates(itemCount)).containsExactly("received");
   }

@@ -225,7 +225,10 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     });
   }
 
-  /** Like {@link #runSoon}, however many tasks are waiting. The held inputs bound these calls. */
+  /**
+   * Like {@link #runSoon}, however many tasks are waiting. Held inputs or fired timers bound these
+   * calls.
+   */
   public void runAwaited(Transaction transaction, KeyValue entry) {
     int slot = transaction.getSlot();
     transaction.runAfterSuccess(

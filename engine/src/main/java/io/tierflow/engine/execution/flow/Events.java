@@ -337,14 +337,19 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
+      long tokenMillis = TokenTimes.getMillis(owner);
       TimerRecord started =
-          new Timers(execution.getTransaction())
-              .recordStartDelay(owner, timer, TokenTimes.getMillis(owner));
+          new Timers(execution.getTransaction()).recordStartDelay(owner, timer, tokenMillis);
       owner.editDetails().addTimers(started);
       TimerEntries entries = new TimerEntries(execution, owner.getInstance());
       entries.addTimer(owner, started);
       entries.updateLateTimers(owner);
       execution.getSubscriptionBarrier().onTimerStarted(owner.getInstance(), started);
+      if (started.getDueMillis() - started.getStartDelayMillis() <= tokenMillis
+          && owner.getInstance().getClock().hasFired(owner, timer.getEventIndex())) {
+        // Signals wait for a repetition that takes no logical time, so no tick paces it.
+        execution.getDueTasks().runTimerSoon(TimerEntries.createId(owner.getKey(), started));
+      }
     }
   }
 

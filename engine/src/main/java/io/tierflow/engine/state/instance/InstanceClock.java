@@ -19,7 +19,7 @@ public final class InstanceClock {
    * No rule can tell whether a cycle ends, and an endless one must not hold signals and the purge
    * bound for ever. So an event repeats at most this often at one logical time.
    */
-  private static final int MAX_REPETITION_COUNT = 32;
+  private static final int MAX_REPETITION_COUNT = 50;
 
   private final Instance instance;
   private final long nowMillis;
@@ -99,6 +99,10 @@ public final class InstanceClock {
     if (isStepLate()) {
       instance.editAttributes().clearStepMillis();
     }
+  }
+
+  public boolean hasFired(Element owner, int eventIndex) {
+    return findFiredIndex(owner, eventIndex) >= 0;
   }
 
   /** Returns whether the event's next firing must advance the clock to the real time. */
