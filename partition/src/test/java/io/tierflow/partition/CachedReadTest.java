@@ -27,4 +27,16 @@ class CachedReadTest {
     assertThat(fixture.responses.get(cachedCallId).getKey()).isEqualTo(2);
     assertThat(fixture.awaitResponse(uncachedCallId).getKey()).isOne();
   }
+
+  @Test
+  void eachAttemptReadsFurtherCachedRecordsOnTheLoop() {
+    fixture.awaitResponse(fixture.sendMessage(1, 0, "add", "key"));
+    fixture.sessions.get(1).store.enableCache(1);
+    fixture.process.setDiskLatency(Latency.ofMillis(100, 100));
+
+    long callId = fixture.sendMessage(1, 0, "traverse", "key");
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(fixture.responses).containsKey(callId);
+  }
 }

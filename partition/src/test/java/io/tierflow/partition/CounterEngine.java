@@ -46,6 +46,9 @@ record CounterEngine(EngineHost host) implements Engine {
       transaction.get(prefix.concat(message.getMessageIdBytes()));
       transaction.get(prefix.concat(message.getMessageIdBytes()).concat(prefix));
     }
+    for (int index = 0; message.getName().equals("traverse") && index < 200; index++) {
+      transaction.get(key.concat(ByteString.copyFromUtf8("/" + index)));
+    }
     long count = stored == null ? 0 : Long.parseLong(stored.toStringUtf8());
     if (!message.getName().equals("read")) {
       transaction.put(key, ByteString.copyFromUtf8(Long.toString(++count)));

@@ -20,6 +20,9 @@ public final class ElementSearch {
 
   private static final int MAX_UNPREFETCHED_COUNT = 16;
 
+  /** Around elements that were created apart, a prefetch would load and pin only absent keys. */
+  private static final int MAX_PREFETCHED_KEY_DISTANCE = 16;
+
   private final Element process;
 
   public ElementSearch(Element process) {
@@ -82,10 +85,14 @@ public final class ElementSearch {
     elements.add(process);
     for (int index = 0; index < elements.size(); index++) {
       Element scope = elements.get(index);
+      long previousKey = scope.getKey();
       for (Element child = isSearched.test(scope) ? scope.findFirstChild() : null;
           child != null;
           child = child.findNextSibling()) {
-        child.prefetchFollowingElements();
+        if (Math.abs(child.getKey() - previousKey) <= MAX_PREFETCHED_KEY_DISTANCE) {
+          child.prefetchFollowingElements();
+        }
+        previousKey = child.getKey();
         if (!child.isProcess() || !child.isLive()) {
           elements.add(child);
           prepareDescent(child, isSearched, elements.size());

@@ -52,6 +52,7 @@ final class OverlayTransaction implements Transaction {
   private long nextKeyCounter;
   private long writtenBytes;
   private int computationCount;
+  private int storeReadCount;
   private boolean missed;
 
   /**
@@ -284,7 +285,11 @@ final class OverlayTransaction implements Transaction {
   }
 
   private StateOverlay.Cell readCell(ByteString key) {
-    StateOverlay.Cell cell = overlay.getOrLoadCell(key, readCells.size() < MAX_READS_ON_LOOP);
+    // The records that earlier attempts have loaded do not count, or else each further one misses.
+    StateOverlay.Cell cell = overlay.findCell(key);
+    if (cell == null) {
+      cell = overlay.loadCell(key, storeReadCount++ < MAX_READS_ON_LOOP);
+    }
     readCells.add(cell);
     return cell;
   }

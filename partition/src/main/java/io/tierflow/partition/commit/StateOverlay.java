@@ -87,16 +87,20 @@ public final class StateOverlay {
     this.loader = loader;
   }
 
-  /**
-   * Returns the key's cell, and starts a load if there was none. With {@code mayReadOnLoop}, a
-   * record that the store has in memory is loaded on return.
-   */
-  public Cell getOrLoadCell(ByteString key, boolean mayReadOnLoop) {
+  /** Returns the key's cell, which may be loading, or null. */
+  public @Nullable Cell findCell(ByteString key) {
     Cell existing = cells.get(key);
     if (existing != null) {
       existing.referenced = true;
-      return existing;
     }
+    return existing;
+  }
+
+  /**
+   * Starts the load of a key that has no cell. With {@code mayReadOnLoop}, a record that the store
+   * has in memory is loaded on return.
+   */
+  public Cell loadCell(ByteString key, boolean mayReadOnLoop) {
     Cell cell = addCell(key);
     ReadResult cached = mayReadOnLoop ? store.getIfCached(key) : null;
     if (cached == null) {
