@@ -51,4 +51,4 @@ Reloading certificates and static tokens without a rolling restart; `tierflow st
 
 `KeycloakTest` runs the stock Java and Node.js clients and the console against a real Keycloak, through a key's rotation, an outage and a node's restart during it. It passed on its first run.
 `JwtVerifierTest` fails without the cache's checks of expiry and key set, and without the stored keys' issuer. `AccessControlTest` fails if an unlisted gateway method counts as a read.
-Not tested: a provider with TLS, any other provider, and several nodes.
+It has three nodes, and workers whose tokens last 5 s. Not tested: a provider with TLS, and any other provider.

@@ -12,6 +12,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.camunda.client.CamundaClient;
 import io.camunda.client.CredentialsProvider;
+import io.camunda.client.api.CamundaFuture;
+import io.camunda.client.api.worker.JobHandler;
+import io.camunda.zeebe.model.bpmn.Bpmn;
+import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -31,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -46,7 +51,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
 
-/** One node that trusts the realm of examples/keycloak-realm.json in a real Keycloak. */
+/** Three nodes that trust the realm of examples/keycloak-realm.json in a real Keycloak. */
 @Tag("process")
 @Tag("slow")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -54,6 +59,17 @@ class KeycloakTest {
   private static final Path HOME = Path.of(System.getProperty("tierflow.home"));
   private static final String REALM = "company";
   private static final String TOPOLOGY = "GET /v2/topology";
+
+  private static final String RENEWING_CLIENT =
+      """
+      {"clientId": "renewing", "secret": "test-secret", "serviceAccountsEnabled": true,
+       "defaultClientScopes": ["tierflow"], "attributes": {"access.token.lifespan": "5"}},
+      """;
+  private static final String RENEWING_USER =
+      """
+      {"username": "service-account-renewing", "enabled": true,
+       "serviceAccountClientId": "renewing", "realmRoles": ["tierflow-client"]},
+      """;
 
   @TempDir static Path directory;
   private static KeycloakServer keycloak;
@@ -74,7 +90,7 @@ class KeycloakTest {
     cluster =
         new TestCluster(
             directory.resolve("cluster"),
-            1,
+            3,
             Map.of(
                 "partitions",
                 "1",
@@ -98,7 +114,9 @@ class KeycloakTest {
     String realm =
         Files.readString(HOME.resolve("examples/keycloak-realm.json"))
             .replace("https://127.0.0.1:26501", nodeUrl)
-            .replace("\"300\"", "\"30\"");
+            .replace("\"300\"", "\"30\"")
+            .replace("\"clients\": [", "\"clients\": [" + RENEWING_CLIENT)
+            .replace("\"users\": [", "\"users\": [" + RENEWING_USER);
     keycloak.createResource("", realm);
     keycloak.createResource("", realm.replace('"' + REALM + '"', "\"foreign\""));
     assertThat(waitForDecision(TOPOLOGY, keycloak.fetchToken(REALM, "worker"))).isEqualTo(200);
@@ -166,33 +184,67 @@ class KeycloakTest {
 
   @Test
   void nodeJsClientUsesItsCredentials() throws Exception {
-    Path modules = HOME.resolve("examples/shipment/node_modules");
-    assumeTrue(Files.isDirectory(modules), "Run 'npm ci' in " + modules.getParent());
-    Map<String, String> environment =
-        Map.of(
-            "NODE_PATH",
-            modules.toString(),
-            "ZEEBE_GRPC_ADDRESS",
-            "grpcs://127.0.0.1:" + cluster.basePort,
-            "ZEEBE_REST_ADDRESS",
-            nodeUrl,
-            "CAMUNDA_AUTH_STRATEGY",
-            "OAUTH",
-            "CAMUNDA_OAUTH_URL",
-            keycloak.getTokenEndpoint(REALM),
-            "ZEEBE_CLIENT_ID",
-            "worker",
-            "ZEEBE_CLIENT_SECRET",
-            SECRET,
-            "CAMUNDA_TOKEN_DISK_CACHE_DISABLE",
-            "true",
-            "CAMUNDA_CUSTOM_ROOT_CERT_PATH",
-            caFile.toString());
+    Map<String, String> environment = createNodeJsEnvironment("worker", 0);
     String script = HOME.resolve("integration/src/test/resources/sdk-oauth-client.js").toString();
 
     try (ChildProcess client =
         ChildProcess.start(directory, environment, List.of("node", script))) {
       assertThat(client.awaitSuccess()).contains("gRPC", "REST");
+    }
+  }
+
+  @Test
+  void stockWorkersOutlastTheirTokensAndAPollWithoutARenewalDoesNot() throws Exception {
+    List<String> types = List.of("stream", "rest", "nodejs");
+    List<Long> javaJobKeys = new CopyOnWriteArrayList<>();
+    JobHandler handler =
+        (client, job) -> {
+          javaJobKeys.add(job.getKey());
+          client.newCompleteCommand(job).execute();
+        };
+    String script = HOME.resolve("integration/src/test/resources/sdk-stream-worker.js").toString();
+    try (CamundaClient creator = openClient("worker", false);
+        CamundaClient grpcClient = openClient("renewing", false, 1);
+        CamundaClient restClient = openClient("renewing", true, 2);
+        ChildProcess nodeJsWorker =
+            ChildProcess.start(
+                directory,
+                createNodeJsEnvironment("renewing", 2),
+                List.of("node", script, "nodejs", "{\"pollInterval\": 12000}"))) {
+      for (String type : types) {
+        BpmnModelInstance model =
+            Bpmn.createExecutableProcess(type)
+                .startEvent()
+                .serviceTask("work", task -> task.zeebeJobType(type))
+                .done();
+        creator.newDeployResourceCommand().addProcessModel(model, type + ".bpmn").execute();
+      }
+      grpcClient.newWorker().jobType("stream").handler(handler).streamEnabled(true).open();
+      restClient.newWorker().jobType("rest").handler(handler).open();
+      waitUntil("the stream is open", () -> nodeJsWorker.countLines("open") == 1);
+
+      for (int round = 0; round < 2; round++) {
+        String poll =
+            "{\"type\": \"none\", \"timeout\": 1000, \"maxJobsToActivate\": 1, \"requestTimeout\": 60000}";
+        String token = keycloak.fetchToken(REALM, "renewing");
+        assertThat(sendRequest("POST /v2/jobs/activation", token, poll)).isEqualTo(401);
+
+        types.stream()
+            .map(type ->
+                creator
+                    .newCreateInstanceCommand()
+                    .bpmnProcessId(type)
+                    .latestVersion()
+                    .withResult()
+                    .requestTimeout(TestCluster.TIMEOUT)
+                    .send())
+            .toList()
+            .forEach(CamundaFuture::join);
+      }
+
+      assertThat(javaJobKeys).hasSize(4).doesNotHaveDuplicates();
+      assertThat(nodeJsWorker.countLines("received")).isEqualTo(2);
+      assertThat(nodeJsWorker.readOutput()).doesNotContain("UNAUTHENTICATED");
     }
   }
 
@@ -319,10 +371,38 @@ class KeycloakTest {
     assertThat(sendRequest(TOPOLOGY, newToken)).isEqualTo(200);
   }
 
+  private static Map<String, String> createNodeJsEnvironment(String clientId, int nodeId) {
+    Path modules = HOME.resolve("examples/shipment/node_modules");
+    assumeTrue(Files.isDirectory(modules), "Run 'npm ci' in " + modules.getParent());
+    return Map.of(
+        "NODE_PATH",
+        modules.toString(),
+        "ZEEBE_GRPC_ADDRESS",
+        "grpcs://127.0.0.1:" + cluster.getGrpcPort(nodeId),
+        "ZEEBE_REST_ADDRESS",
+        nodeUrl,
+        "CAMUNDA_AUTH_STRATEGY",
+        "OAUTH",
+        "CAMUNDA_OAUTH_URL",
+        keycloak.getTokenEndpoint(REALM),
+        "ZEEBE_CLIENT_ID",
+        clientId,
+        "ZEEBE_CLIENT_SECRET",
+        SECRET,
+        "CAMUNDA_TOKEN_DISK_CACHE_DISABLE",
+        "true",
+        "CAMUNDA_CUSTOM_ROOT_CERT_PATH",
+        caFile.toString());
+  }
+
   private static CamundaClient openClient(String clientId, boolean prefersRest) {
+    return openClient(clientId, prefersRest, 0);
+  }
+
+  private static CamundaClient openClient(String clientId, boolean prefersRest, int nodeId) {
     return CamundaClient.newClientBuilder()
-        .grpcAddress(URI.create("https://127.0.0.1:" + cluster.basePort))
-        .restAddress(URI.create(nodeUrl))
+        .grpcAddress(URI.create("https://127.0.0.1:" + cluster.getGrpcPort(nodeId)))
+        .restAddress(URI.create("https://127.0.0.1:" + (cluster.getGrpcPort(nodeId) + 1)))
         .preferRestOverGrpc(prefersRest)
         .defaultRequestTimeout(TestCluster.TIMEOUT)
         .caCertificatePath(caFile.toString())
@@ -333,7 +413,7 @@ class KeycloakTest {
                 .clientSecret(SECRET)
                 .audience("tierflow")
                 .readTimeout(TestCluster.TIMEOUT)
-                .credentialsCachePath(directory.resolve(clientId + ".cache").toString())
+                .credentialsCachePath(directory.resolve(clientId + nodeId + ".cache").toString())
                 .build())
         .build();
   }
@@ -377,12 +457,17 @@ class KeycloakTest {
   /** {@code request} is a method and a path. Returns the status code. */
   private static int sendRequest(String request, String token)
       throws IOException, InterruptedException {
+    return sendRequest(request, token, "{}");
+  }
+
+  private static int sendRequest(String request, String token, String body)
+      throws IOException, InterruptedException {
     List<String> words = List.of(request.split(" ", -1));
     return httpClient
         .send(
             HttpRequest.newBuilder(URI.create(nodeUrl + words.getLast()))
                 .header("authorization", "Bearer " + token)
-                .method(words.getFirst(), HttpRequest.BodyPublishers.ofString("{}"))
+                .method(words.getFirst(), HttpRequest.BodyPublishers.ofString(body))
                 .build(),
             HttpResponse.BodyHandlers.discarding())
         .statusCode();
