@@ -1,5 +1,7 @@
 package io.tierflow.gateway.routing;
 
+import io.tierflow.protocol.CreditGrants;
+
 /**
  * One partition is overloaded when its backlog has a queueing delay of 0.2 s, and the excess of
  * arrivals over answers still reaches a new maximum after a grace period. That of a burst or a
@@ -43,6 +45,9 @@ final class OverloadDetector {
    */
   private static final double MAX_DRAIN_SECONDS = 6;
 
+  /** The excess of clients that wait for their answers varies by a slow leader's batch. */
+  private static final int MIN_SLOWDOWN_GROWTH_COUNT = 2 * CreditGrants.MIN_CREDIT;
+
   private final double maxSlowdownSeconds;
 
   private long windowStartNanos;
@@ -64,6 +69,7 @@ final class OverloadDetector {
   /** Arrivals less answers. Unlike the backlog, it does not fall when calls time out. */
   private long excessCount;
 
+  private long firstExcessCount;
   private long maxExcessCount;
 
   /** The answers per second, smoothed over about two windows. With a backlog, the capacity. */
@@ -167,11 +173,14 @@ final class OverloadDetector {
     backlogWindowCount++;
     backlogAnswerCount += answerCount;
     excessCount += arrivalCount - answerCount;
+    firstExcessCount = backlogWindowCount == 1 ? excessCount : firstExcessCount;
     backlogSeconds += Math.min(seconds, MAX_COUNTED_WINDOW_SECONDS);
     boolean isGraceOver =
         (newDemandWindowCount >= MIN_WINDOW_COUNT
                 && newDemandExcessCount > peakRate * MAX_DELAY_SECONDS)
-            || (backlogWindowCount >= MIN_WINDOW_COUNT && backlogSeconds >= maxSlowdownSeconds);
+            || (backlogWindowCount >= MIN_WINDOW_COUNT
+                && backlogSeconds >= maxSlowdownSeconds
+                && excessCount - firstExcessCount > MIN_SLOWDOWN_GROWTH_COUNT);
     if (isGraceOver && backlogCount > rate * MAX_DELAY_SECONDS && excessCount > maxExcessCount) {
       if (!isOverloaded(nowNanos)) {
         beganWithLongBacklog =

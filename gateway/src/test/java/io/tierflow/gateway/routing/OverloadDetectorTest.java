@@ -22,7 +22,7 @@ class OverloadDetectorTest {
     Random random = new Random(seed);
     OverloadDetector detector = new OverloadDetector(MAX_SLOWDOWN_MILLIS, 0);
     detector.recordArrivals(CLIENT_COUNT);
-    for (long millis = 100; millis < MAX_SLOWDOWN_MILLIS; millis += 100) {
+    for (long millis = 100; millis < 10 * MAX_SLOWDOWN_MILLIS; millis += 100) {
       long nowNanos = MILLISECONDS.toNanos(millis);
       int answerCount = random.nextInt(1, MAX_BATCH_SIZE + 1);
       detector.recordAnswers(answerCount, CLIENT_COUNT - MAX_BATCH_SIZE, false, nowNanos);
