@@ -133,7 +133,7 @@ A seed of `RandomSimulationTest` now costs 1.1 to 2.3 core-seconds. "Moves" mean
 | `ReclamationTest` 25 | A hang after the skip |
 | `RepairSimulationTest.continuesAfterAPromotion` 59 | The test waited for a record that the standby had passed by loading a later backup. It now accepts that, and still requires the record's time |
 | `RandomBackupTest` 40 | The simulator added a node of the old release to a cluster that a restore had raised to the next level. The node rightly refused to run |
-| `RepairSimulationTest.continuesAfterARestore` 20 and 44 | **Open.** The restore of 3,194 and 4,810 small objects takes 245 and 293 s on the slowest simulated store, and the test allows 200 s. With a longer timeout, all checks pass. The timeout was left as it is |
+| `RepairSimulationTest.continuesAfterARestore` 20 and 44 | [Fixed later](bugs/restore-uses-half-of-its-threads.md). The restore of 3,194 and 4,810 small objects takes 245 and 293 s on the slowest simulated store, and the test allows 200 s. With a longer timeout, all checks pass. The timeout was left as it is |
 
 The loss appeared in none of 1,364 seeds of `RandomSimulationTest`, and twice in 64 seeds of the other tests. A campaign should run those too.
 

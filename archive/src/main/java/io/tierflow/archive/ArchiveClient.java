@@ -22,6 +22,9 @@ public final class ArchiveClient {
   /** The calls that one partition overlaps, so that the store's latency does not set its rate. */
   public static final int MAX_CONCURRENT_CALL_COUNT = 8;
 
+  /** The same for a restore, which competes with no client and may take all threads of its node. */
+  public static final int MAX_CONCURRENT_RESTORE_CALL_COUNT = 16;
+
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long SLOW_CALL_SECONDS = 20;
 

@@ -27,7 +27,7 @@ final class RestoreCheck {
   }
 
   void verifySteps() {
-    while (pendingCount < ArchiveClient.MAX_CONCURRENT_CALL_COUNT) {
+    while (pendingCount < ArchiveClient.MAX_CONCURRENT_RESTORE_CALL_COUNT) {
       StepQueue.Item item = steps.pollItem(lastSequence);
       if (item == null) {
         break;

@@ -210,7 +210,7 @@ final class SlotLoader {
         Download download = downloads.removeFirst();
         proposeEntry(requireNonNull(download.entry), download.position, download.reservation);
       }
-      if (downloads.size() >= ArchiveClient.MAX_CONCURRENT_CALL_COUNT
+      if (downloads.size() >= ArchiveClient.MAX_CONCURRENT_RESTORE_CALL_COUNT
           || state.environment.hasNearlyFullDisk(state.getPartitionId())) {
         return;
       }
