@@ -22,9 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("process")
 class ReturningNodeTest {
   private static final int INSTANCE_COUNT = 50;
+
+  /**
+   * A sender starts at an eighth of the rate, and stays there on a busy machine. The 16 MB take
+   * about 6 s, so that status shows them, and 32 s at most.
+   */
   private static final Map<String, String> SETTINGS =
-      Map.of(
-          "partitions", "1", "log-retention", "32MiB", "snapshot-rate", "512KiB", "warm-up", "0s");
+      Map.of("partitions", "1", "log-retention", "32MiB", "snapshot-rate", "4MiB", "warm-up", "0s");
 
   @TempDir Path directory;
 
