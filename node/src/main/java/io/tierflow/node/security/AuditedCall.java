@@ -14,6 +14,8 @@ import io.tierflow.gateway.connections.CallRecorder;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.FilterCondition;
+import io.tierflow.protocol.schema.InstanceFilter;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one record before a call runs, and one with its outcome. The call waits for the first, so
- * no failure of the node leaves a change without a record. No record contains variables or files.
+ * no failure of the node leaves a change without a record. No record contains a file or a
+ * variable's value.
  */
 final class AuditedCall implements CallRecorder {
   static final Status LOG_UNAVAILABLE =
@@ -117,6 +120,12 @@ final class AuditedCall implements CallRecorder {
   }
 
   private static void removePayloads(Message.Builder message) {
+    if (message instanceof InstanceFilter.Builder filter) {
+      // Without these conditions, the record would show a batch over more instances.
+      filter.getVariablesBuilderList().forEach(FilterCondition.Builder::clearValues);
+      filter.getAlternativesBuilderList().forEach(AuditedCall::removePayloads);
+      return;
+    }
     for (FieldDescriptor field : message.getAllFields().keySet()) {
       if (field.getType() == FieldDescriptor.Type.BYTES || field.getName().equals("variables")) {
         message.clearField(field);

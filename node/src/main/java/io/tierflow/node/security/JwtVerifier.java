@@ -2,6 +2,7 @@ package io.tierflow.node.security;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
@@ -107,6 +108,10 @@ final class JwtVerifier {
     // Before the signature, so that a foreign or expired token causes no fetch.
     JWTClaimsSet claims = jwt.getJWTClaimsSet();
     claimsVerifier.verify(claims, null);
+    // The library takes null for a present claim.
+    if (Strings.isNullOrEmpty(claims.getSubject()) || claims.getExpirationTime() == null) {
+      throw new BadJOSEException("Its claims sub and exp must have values");
+    }
     JWSHeader header = jwt.getHeader();
     JsonNode claimTree = MAPPER.valueToTree(claims.toJSONObject());
     checkTokenType(header, claimTree);

@@ -146,7 +146,12 @@ class AccessControlTest {
     Path file = directory.resolve("audit.jsonl");
     BatchDefinition.Builder definition = BatchDefinition.newBuilder().setCancel(true);
     definition.getFilterBuilder().addConditionsBuilder().addValues("shipment");
-    definition.getFilterBuilder().addVariablesBuilder().addValues("secret");
+    definition.getFilterBuilder().addVariablesBuilder().setVariableName("iban").addValues("secret");
+    definition
+        .getFilterBuilder()
+        .addAlternativesBuilder()
+        .addVariablesBuilder()
+        .addValues("secret");
     try (AuditLog log = new AuditLog(file)) {
       AccessControl access = new AccessControl(new Tokens(directory), null, log);
 
@@ -157,7 +162,9 @@ class AccessControlTest {
           .get();
     }
 
-    assertThat(Files.readString(file)).contains("denial", "shipment").doesNotContain("secret");
+    assertThat(Files.readString(file))
+        .contains("denial", "shipment", "iban")
+        .doesNotContain("secret");
   }
 
   @Test

@@ -116,6 +116,8 @@ class JwtVerifierTest {
                 signToken(generateKey("foreign"), createClaims().issuer(issuer + "/other")),
                 signToken(key, createClaims().audience("other")),
                 signToken(key, createClaims().subject(null)),
+                signToken(key, createClaims().subject("")),
+                signToken(key, createClaims().subject(null).serializeNullClaims(true)),
                 signToken(key, createClaims().expirationTime(null)),
                 signToken(key, createClaims().expirationTime(Date.from(START.minusSeconds(6)))),
                 signToken(key, createClaims().notBeforeTime(Date.from(START.plusSeconds(6))))))
