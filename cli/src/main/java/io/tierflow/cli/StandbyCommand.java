@@ -2,6 +2,7 @@ package io.tierflow.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -95,14 +96,16 @@ final class StandbyCommand {
                       .setPromoteStandby(
                           isPrimaryStopped ? Standby.Promotion.PRIMARY_STOPPED : waiting),
                   current ->
-                      current.getPhase() == Restore.Phase.FINISHED
+                      !Restores.isInProgress(current)
                           || !current.getStandby().getRefusal().isEmpty(),
                   command.commandLine().getErr())
               .getMetadata()
               .getRestore();
       if (restore.getPhase() != Restore.Phase.FINISHED) {
         throw new CommandException(
-            "The promotion is refused: " + restore.getStandby().getRefusal());
+            "The promotion is refused: "
+                + restore.getStandby().getRefusal()
+                + restore.getFailure());
       }
       printState(RestoreCommand.awaitServing(client), printsJson);
     }
