@@ -6,8 +6,8 @@
 
 **Cause.** The request was missing from those that a fence refuses.
 
-**Fix.** It is refused. The other history operations stay, because exports finish on a fenced primary.
+**Fix.** It is refused, also by a control leader without its lease. The other history operations stay, because exports finish on a fenced primary.
 
 **Cost.** None.
 
-**Test.** `LeaseTest.fencedPrimaryRefusesHistorySettings`.
+**Test.** `LeaseTest.formerPrimaryRefusesHistorySettings`.

@@ -6,8 +6,8 @@
 
 **Cause.** Any log that began after a backup's first record counted as expired.
 
-**Fix.** It counts as expired only if it begins where an expiry ends: at the first record of a later backup, or one before. Otherwise the record is named as missing.
+**Fix.** It counts as expired only if all of it is gone up to a later backup, which is where an expiry ends. Otherwise the record is named as missing.
 
-**Cost.** While an expiry is half done, `--time` in the expired span is refused. `--backup` alone works.
+**Cost.** While an expiry is half done, `--time` between the two backups that it works on is refused. `--backup` alone works.
 
 **Test.** `BackupRepositoryTest.missingFirstRecordIsNotTakenForAnExpiredOne`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the first backup was checked before its load.
 
-**Fix.** The control leader reads every object of a backup before it replaces the point, and skips a backup while its damaged file stays so.
+**Fix.** The control leader reads every object of a backup before it replaces the point, and skips a backup while its damaged file stays so. From level 5, an outage or a full disk at a partition no longer counts as a reason to replace the state.
 
 **Cost.** One further read of the backup, by one node.
 

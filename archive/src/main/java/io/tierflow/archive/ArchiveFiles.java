@@ -214,11 +214,12 @@ public final class ArchiveFiles extends DataFiles {
       return null;
     }
     if (sequences.isEmpty() || sequences.getFirst() > firstSequence) {
-      if (!sequences.isEmpty() && repository.isExpiryBoundary(base, sequences.getFirst())) {
+      if (!sequences.isEmpty() && repository.hasLogExpired(base, sequences.getFirst())) {
         return null;
       }
       throw new InvalidBackupException(
-          store.getLocation(getRecordName(firstSequence)), "is missing");
+          store.getLocation(getRecordName(firstSequence)),
+          "is missing. '--backup %s' restores the backup alone".formatted(base.getId()));
     }
     ArchiveRecord last = null;
     // An invalid record matters only if it may be part of the point.

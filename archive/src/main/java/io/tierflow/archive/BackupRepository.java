@@ -160,17 +160,17 @@ public final class BackupRepository {
   }
 
   /**
-   * Whether an expiry of the log of {@code base} explains that the records begin at {@code
-   * firstSequence}. It ends at the first record of a later backup, or one before if that was the
+   * Whether the records, which begin at {@code firstSequence}, lack all from {@code base} to a
+   * later backup. An expiry ends at such a backup's first record, or one before if that was the
    * last.
    */
-  boolean isExpiryBoundary(BackupManifest base, long firstSequence) throws IOException {
-    for (BackupId id : listNewestFirst(base.getClusterId())) {
+  boolean hasLogExpired(BackupManifest base, long firstSequence) throws IOException {
+    for (BackupId id : listNewestFirst(base.getClusterId()).reversed()) {
       BackupManifest later =
           id.checkpoint() > base.getCheckpoint() ? getBackup(id).findValidManifest() : null;
       if (later != null
-          && (later.getArchiveSequence() == firstSequence
-              || later.getArchiveSequence() == firstSequence + 1)) {
+          && later.getArchiveSequence() > base.getArchiveSequence()
+          && later.getArchiveSequence() <= firstSequence + 1) {
         return true;
       }
     }

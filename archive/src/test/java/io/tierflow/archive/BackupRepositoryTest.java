@@ -187,15 +187,18 @@ class BackupRepositoryTest {
     writeBase(20, 3);
     writeRecords(1, 4, 9);
     assertThatThrownBy(() -> repository.selectPoint("", 0))
-        .hasMessageEndingWith("000000000003 is missing");
+        .hasMessageContaining("000000000003 is missing");
 
     writeManifest(createCut(65).setArchiveSequence(7));
     assertThatThrownBy(() -> repository.selectPoint("", 50))
-        .hasMessageEndingWith("000000000003 is missing");
+        .hasMessageContaining("000000000003 is missing");
 
     for (long sequence = 4; sequence < 7; sequence++) {
       repository.getArchive(CLUSTER_ID).deleteRecord(sequence);
     }
+    assertThat(repository.selectPoint("", 50).getCut().getCutMillis()).isEqualTo(20);
+    // The next expiry has begun.
+    repository.getArchive(CLUSTER_ID).deleteRecord(7);
     assertThat(repository.selectPoint("", 50).getCut().getCutMillis()).isEqualTo(20);
   }
 

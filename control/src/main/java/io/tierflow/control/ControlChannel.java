@@ -15,11 +15,13 @@ import io.tierflow.runtime.LoopContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Sends a node's control messages, and tracks its cluster, the control leader and other peers. */
 final class ControlChannel {
   final LoopContext context;
   ArchiveAccess archives = ArchiveAccess.NONE;
+  BooleanSupplier hasLease = () -> false;
   private final List<Integer> seedIds;
   private final Map<Integer, String> addressByNode = new HashMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();

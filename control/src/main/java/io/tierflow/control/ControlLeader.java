@@ -123,6 +123,7 @@ final class ControlLeader {
             channel.context.loop(),
             channel.context.random(),
             channel.archives,
+            channel.hasLease,
             deployments,
             () -> getCommittedDeployments().reader(),
             checkpoints::raiseCheckpoint,

@@ -19,6 +19,7 @@ import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -255,7 +256,8 @@ public final class ControlPlane {
   }
 
   /** Call before {@link #start}. */
-  public void setArchiveAccess(ArchiveAccess archives) {
+  public void setArchiveAccess(ArchiveAccess archives, BooleanSupplier hasLease) {
+    channel.hasLease = hasLease;
     channel.archives = archives;
   }
 

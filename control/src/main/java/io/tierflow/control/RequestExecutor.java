@@ -59,9 +59,11 @@ final class RequestExecutor {
       if (request.hasDeploy()
           || request.hasDeleteDefinitionKey()
           || request.hasResize()
-          || request.hasScheduleBackups()
-          || request.getHistory().hasConfigure()) {
+          || request.hasScheduleBackups()) {
         backups.requireNoSuccessor();
+      }
+      if (request.getHistory().hasConfigure()) {
+        backups.requireServing();
       }
       switch (request.getOperationCase()) {
         case DEPLOY -> deployResources(request.getDeploy(), response);

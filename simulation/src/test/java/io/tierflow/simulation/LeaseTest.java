@@ -198,10 +198,12 @@ class LeaseTest {
     assertThat(first.getRequiresLease()).isTrue();
   }
 
-  @Test
-  void fencedPrimaryRefusesHistorySettings() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerPrimaryRefusesHistorySettings(boolean isCutOff) {
     startClusters(new Scenario(1, ONE_NODE));
-    archive.promoteStandby(Standby.Promotion.PLANNED);
+    store.failCalls(_ -> isCutOff);
+    archive.promoteStandby(Standby.Promotion.FENCED);
 
     ControlResponse response =
         BackupScenario.submitOperation(
@@ -211,7 +213,8 @@ class LeaseTest {
                     HistoryOperation.newBuilder()
                         .setConfigure(HistorySettings.newBuilder().setEventMaxBytes(1 << 30))));
 
-    assertThat(response.getErrorMessage()).contains("standby is promoted");
+    assertThat(response.getErrorMessage())
+        .contains(isCutOff ? "has no lease" : "standby is promoted");
   }
 
   @Test

@@ -10,8 +10,8 @@ import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,12 +86,9 @@ class StandbyDamageTest {
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
-  /** Only the first read of each object succeeds, so the partitions lag behind the point. */
   @Test
   void plannedSwitchPassesALogThatExpiresAfterItsCheck() {
-    List<String> checkedNames = new ArrayList<>();
-    standbyStore.failCalls(
-        name -> name.endsWith("-log") && (checkedNames.contains(name) || !checkedNames.add(name)));
+    delayPartitions();
     ArchiveTest.writeValues(archive, instanceKey, 2, 2);
     scenario.runForMillis(500);
     archive.startPromotion(Standby.Promotion.PLANNED);
@@ -107,9 +104,7 @@ class StandbyDamageTest {
 
   @Test
   void standbyReloadsABackupThatADeploymentHasFollowed() {
-    List<String> checkedNames = new ArrayList<>();
-    standbyStore.failCalls(
-        name -> name.endsWith("-log") && (checkedNames.contains(name) || !checkedNames.add(name)));
+    delayPartitions();
     ArchiveTest.writeValues(archive, instanceKey, 2, 2);
     archive.waitForPoint();
     archive.backUpPrimary(KEEP_ONE);
@@ -122,6 +117,18 @@ class StandbyDamageTest {
     assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
         .isEqualTo(1);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void standbyKeepsItsStateWhileOnlyItsPartitionsCannotReachTheStore() {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.waitForPoint();
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+
+    scenario.runForMillis(30_000);
+
+    assertThat(archive.getRestore().getBaseNumber()).isZero();
   }
 
   @Test
@@ -165,6 +172,12 @@ class StandbyDamageTest {
     archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
 
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  /** Only the first read of each log object succeeds, so the partitions lag behind the point. */
+  private void delayPartitions() {
+    Set<String> checkedNames = new HashSet<>();
+    standbyStore.failCalls(name -> name.endsWith("-log") && !checkedNames.add(name));
   }
 
   /** Leaves the standby cut off from the store. */

@@ -5,6 +5,7 @@ import io.tierflow.archive.Manifests;
 import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.Fencing;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ArchiveSettings;
 import io.tierflow.protocol.schema.Backup;
@@ -148,6 +149,15 @@ public final class BackupCoordinator {
   public void requireNoSuccessor() throws RefusalException {
     if (getState().getSuccessorClusterId() != 0) {
       throw new RefusalException("the cluster's standby is promoted; send the request there");
+    }
+  }
+
+  /** For what a standby would lack, and no partition acknowledges. */
+  public void requireServing() throws RefusalException {
+    requireNoSuccessor();
+    if (Fencing.requiresLease(getState()) && !context.hasLease().getAsBoolean()) {
+      throw new RefusalException(
+          "the control leader has no lease from the log archive's store, so a standby may have taken over");
     }
   }
 

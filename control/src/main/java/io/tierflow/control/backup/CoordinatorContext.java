@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.Restore;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.EventLoop;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,7 @@ public record CoordinatorContext(
     EventLoop loop,
     RandomGenerator random,
     ArchiveAccess archives,
+    BooleanSupplier hasLease,
     DeploymentRegistry deployments,
     Supplier<DeploymentReader> committedDeployments,
     Runnable raiseCheckpoint,

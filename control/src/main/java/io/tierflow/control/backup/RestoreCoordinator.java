@@ -309,7 +309,10 @@ public final class RestoreCoordinator {
             && slowest.getHasBase()
             && slowest.getSequence() == restore.getLastSequence();
     if (follower != null) {
-      follower.onTick(tickMillis, slowest, isLoaded, findLoadFailure().isPresent());
+      boolean lacksFile =
+          findPartitionFailure(RestoreReport::getFailure).isPresent()
+              || !archive.getPermanentFailure().isEmpty();
+      follower.onTick(tickMillis, slowest, isLoaded, lacksFile);
     }
     if (isLoaded && (follower == null || getRestore().getStandby().getIsFinal())) {
       enterPhase(Restore.Phase.LOADED);
@@ -391,7 +394,7 @@ public final class RestoreCoordinator {
       return Optional.of(archive.getFailure());
     }
     return findPartitionFailure(RestoreReport::getFailure)
-        .or(() -> findPartitionFailure(RestoreReport::getStoreOutage));
+        .or(() -> findPartitionFailure(RestoreReport::getDelay));
   }
 
   private Optional<String> findPartitionFailure(Function<RestoreReport, String> field) {

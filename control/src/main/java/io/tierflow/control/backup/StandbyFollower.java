@@ -83,7 +83,7 @@ final class StandbyFollower {
   /**
    * @param slowest the report of the partition that has loaded the least
    * @param isLoaded whether the cluster has the point
-   * @param isFailing whether a partition or the import of deployments repeats a failed step
+   * @param isFailing whether a partition or the import of deployments finds a file invalid
    */
   void onTick(long tickMillis, RestoreReport slowest, boolean isLoaded, boolean isFailing) {
     Standby standby = getRestore().getStandby();

@@ -254,8 +254,8 @@ public final class NodeCore implements Network.Listener {
 
   /** Call before {@link #start}. */
   public void setArchiveAccess(ArchiveAccess archives) {
-    control.setArchiveAccess(archives);
     ArchiveLease lease = new ArchiveLease(context.loop(), archives);
+    control.setArchiveAccess(archives, lease::isValid);
     addMetadataListener(lease::onMetadata);
     gateway.setLeaseCheck(lease::isValid);
     replicaLoops

@@ -10,8 +10,6 @@ import java.util.List;
 
 /** Reads every object that a partition will load, and stores nothing. */
 final class RestoreCheck {
-  private static final int STORE_OUTAGE_LEVEL = 5;
-
   private final ArchiveClient archive;
   private final StepQueue steps;
   private final long lastSequence;
@@ -51,13 +49,13 @@ final class RestoreCheck {
   }
 
   /** The failure refuses the restore, unlike an outage. */
-  void describeProgress(RestoreReport.Builder report, int featureLevel) {
+  void describeProgress(RestoreReport.Builder report) {
     steps.describeProgress(position, report);
     report
         .setIsChecked(hasPassed())
         .setSequence(position.getSequence())
         .setFailure(archive.getPermanentFailure())
-        .setStoreOutage(featureLevel >= STORE_OUTAGE_LEVEL ? archive.getFailure() : "");
+        .setDelay(archive.getFailure());
   }
 
   void close() {

@@ -36,6 +36,7 @@ final class SlotLoader {
   static final ByteString STORAGE_KEY =
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("r"));
 
+  private static final int DELAY_REPORT_LEVEL = 5;
   private static final SlotRange ALL_SLOTS = Slots.createRange(0, Slots.COUNT);
 
   private record UnappliedEntry(
@@ -137,21 +138,25 @@ final class SlotLoader {
 
   RestoreReport createReport() {
     RestoreReport.Builder report = RestoreReport.newBuilder().setRestoreId(restoreId);
+    boolean reportsDelay = state.environment.metadata.getFeatureLevel() >= DELAY_REPORT_LEVEL;
     if (state.environment.metadata.getRestore().getPhase() == Restore.Phase.CHECKING) {
       if (hasOwnRecords) {
         report.setFailure(Restores.NOT_EMPTY_REASON);
       } else if (check != null) {
-        check.describeProgress(report, state.environment.metadata.getFeatureLevel());
+        check.describeProgress(report);
       }
-      return report.build();
+      return (reportsDelay ? report : report.clearDelay()).build();
     }
     if (steps != null) {
       steps.describeProgress(applied, report);
     }
     if (state.environment.hasNearlyFullDisk(state.getPartitionId())) {
-      report.setFailure("the disk of a replica is nearly full");
+      report.setDelay("the disk of a replica is nearly full");
     } else if (archive != null) {
-      report.setFailure(archive.getFailure());
+      report.setFailure(archive.getPermanentFailure()).setDelay(archive.getFailure());
+    }
+    if (!reportsDelay) {
+      report.setFailure(report.getDelay()).clearDelay();
     }
     return report
         .setBaseNumber(applied.getBaseNumber())
