@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -343,8 +344,7 @@ class EventSimulationTest {
     scenario.createRegister();
     scenario.runForMillis(6_000);
     long copiedCheckpoint = scenario.cluster.getNewestMetadata().getCheckpoint();
-    List<MachineDisk> copies =
-        machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    List<MachineDisk> copies = copyDisks(machines);
     if (changesControlLeader) {
       Machine leader = scenario.getLeader(Scenario.CONTROL_GROUP_ID);
       leader.stop(Termination.KILL);
@@ -354,10 +354,7 @@ class EventSimulationTest {
     consumer.finishAndVerify(abandoned);
     consumer.setPaused(true);
 
-    machines.forEach(machine -> machine.stop(Termination.KILL));
-    machines.forEach(machine -> machine.getDisk().restoreFrom(copies.get(machine.getNodeId())));
-    scenario.runForMillis(1_000);
-    scenario.cluster.forgetHistory();
+    restoreDisks(scenario, copies);
     CommittedEvents restored = abandoned.copyUpTo(copiedCheckpoint - 1);
     scenario.cluster.addObserver(restored);
     machines.forEach(Machine::start);
@@ -398,18 +395,14 @@ class EventSimulationTest {
     long sharedCheckpoint = consumer.getCursor().getCheckpoint();
     int sharedPageCount = consumer.getPageCount();
     List<Machine> machines = scenario.cluster.getMachines();
-    List<MachineDisk> copies =
-        machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    List<MachineDisk> copies = copyDisks(machines);
     scenario.createRegister();
     scenario.runForMillis(1_000 + 5_000 * checkpointCount);
     consumer.setPaused(true);
     assertThat(consumer.getPageCount()).isGreaterThan(sharedPageCount);
     assertThat(consumer.getCursor().getCheckpoint()).isEqualTo(sharedCheckpoint + checkpointCount);
 
-    machines.forEach(machine -> machine.stop(Termination.KILL));
-    machines.forEach(machine -> machine.getDisk().restoreFrom(copies.get(machine.getNodeId())));
-    scenario.runForMillis(1_000);
-    scenario.cluster.forgetHistory();
+    restoreDisks(scenario, copies);
     CommittedEvents restored = abandoned.copyUpTo(sharedCheckpoint);
     scenario.cluster.addObserver(restored);
     machines.forEach(Machine::start);
@@ -421,6 +414,43 @@ class EventSimulationTest {
         .map(Gap::getCause)
         .containsExactly(Gap.Cause.NEW_CONSUMER, Gap.Cause.RESTORED);
     assertThat(consumer.getGaps().getLast().getRestoredCheckpoint()).isEqualTo(sharedCheckpoint);
+  }
+
+  /** The copies have no trace of what followed them, so nothing in the cluster can tell. */
+  @Test
+  @ExpectedFailure(message = "the gaps of an export without its state file")
+  void consumerWithoutItsStateLearnsOfARestoreOfAllDisks() {
+    Scenario scenario = new Scenario(15, 3, 1);
+    SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
+    consumer.resumeFromAcknowledgedCursor();
+    createRegistersForSeconds(scenario, 15);
+    List<Machine> machines = scenario.cluster.getMachines();
+    List<MachineDisk> copies = copyDisks(machines);
+    createRegistersForSeconds(scenario, 15);
+    consumer.setPaused(true);
+    consumer.forgetState();
+
+    restoreDisks(scenario, copies);
+    machines.forEach(Machine::start);
+    consumer.setPaused(false);
+    createRegistersForSeconds(scenario, 30);
+
+    assertThat(consumer.getGaps())
+        .as("the gaps of an export without its state file")
+        .anyMatch(gap -> gap.getCause() == Gap.Cause.RESTORED);
+  }
+
+  private static List<MachineDisk> copyDisks(List<Machine> machines) {
+    return machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+  }
+
+  /** Leaves the machines stopped. */
+  private static void restoreDisks(Scenario scenario, List<MachineDisk> copies) {
+    List<Machine> machines = scenario.cluster.getMachines();
+    machines.forEach(machine -> machine.stop(Termination.KILL));
+    machines.forEach(machine -> machine.getDisk().restoreFrom(copies.get(machine.getNodeId())));
+    scenario.runForMillis(1_000);
+    scenario.cluster.forgetHistory();
   }
 
   @Test

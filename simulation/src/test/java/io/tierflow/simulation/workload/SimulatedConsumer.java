@@ -82,6 +82,12 @@ public final class SimulatedConsumer {
     storesCursor = false;
   }
 
+  /** Like an export that has lost its state file. */
+  public void forgetState() {
+    cursor = Cursor.getDefaultInstance();
+    lastEventIdBySlot.clear();
+  }
+
   public long getResolvedTimeMillis() {
     return resolvedTimeMillis;
   }
