@@ -11,6 +11,6 @@ Comparing with the time of the replacement was rejected. A leader change can del
 
 **Cost.** One optional field, which earlier builds ignore. Without it, nothing fires.
 
-**Limits.** A deleted version does not fire. If two deployments precede one replacement, the time of the second counts. So does the installation by the target, if the slot moves in between.
+**Limits.** A deleted version does not fire. If the slot moves before the replacement, the installation by the target counts. [A second deployment now waits](restored-start-event-drops-message.md) for the replacement.
 
 **Test.** `StartTimerTest`.

@@ -251,6 +251,13 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
+  public boolean isUpdatingStartEvents() {
+    return isScanningStartTimers
+        || startTimerTasks.hasPendingTasks()
+        || suspendedStarts.isScanPending();
+  }
+
+  @Override
   public void findDefinitionKeys(KeyValue record, LongConsumer consumer) {
     DefinitionKeys.findKeys(record, consumer);
   }
@@ -315,6 +322,7 @@ public final class WorkflowEngine implements Engine {
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
     suspendedStarts.releaseSlots(slots);
+    startTimerTasks.releaseSlots(slots);
     cleanupRescheduler.releaseSlots(slots);
     batchCoordinator.releaseSlots(slots);
     batchWorker.releaseSlots(slots);
@@ -374,6 +382,10 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public long getPurgeBoundMillis() {
+    if (suspendedStarts.isScanPending()) {
+      // A resumed start counts from an installation of unknown age.
+      return 0;
+    }
     // The waits that an overdue timer opens begin at its due time.
     long timerBoundMillis = services.timerProgress().getPurgeBoundMillis();
     return outboxes.stream()

@@ -95,6 +95,27 @@ class StartMessageTest extends EngineFixture {
     cluster.assertNoRecordRemains();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void bufferedMessageStartsAnInstanceIfItsTtlEndsAfterItsStartEventReturns(String fault) {
+    restoreStartEventBehindBufferedMessage();
+    assertThat(cluster.partitions).anyMatch(each -> each.engine.isUpdatingStartEvents());
+    injectFault(fault);
+
+    cluster.pauseTasks();
+    cluster.advanceTime(2 * MessageClient.HOUR_MILLIS);
+    cluster.runFor(100);
+    assertThat(cluster.partitions)
+        .as("partitions that keep the message from being purged")
+        .anyMatch(each -> each.engine.getPurgeBoundMillis() == 0);
+    cluster.resumeTasks();
+    cluster.runFor(100);
+
+    assertThat(cluster.partitions).noneMatch(each -> each.engine.isUpdatingStartEvents());
+    assertThat(client.completeJob("work", "{}")).containsEntry("number", "2");
+    cluster.assertNoRecordRemains();
+  }
+
   /** Each publication repeats the matching of its channel. */
   @ParameterizedTest
   @CsvSource({"0, 2", "10000, 3", "30000, 0"})

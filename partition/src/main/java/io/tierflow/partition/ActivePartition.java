@@ -69,14 +69,15 @@ final class ActivePartition {
     loadCounter = new SlotLoadCounter(state.environment.getMonotonicMillis());
     intake = new RequestIntake(state, engine, loadCounter);
     reportTrigger = new BatchTrigger(state.environment.context.loop(), 0, this::sendReport);
-    deployments = new DeploymentInstaller(state, engine, reportTrigger::requestRun);
+    fence = new PrimaryFence(state);
+    deployments =
+        new DeploymentInstaller(state, engine, fence::isServing, reportTrigger::requestRun);
     dictionaryRemover = new DictionaryRemover(state);
     handoffSource = new HandoffSource(state, engine, reportTrigger::requestRun);
     handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
     backupSource =
         new BackupSource(state, deployments::hasPendingReclamation, reportTrigger::requestRun);
     archiveSource = new ArchiveSource(state, reportTrigger::requestRun);
-    fence = new PrimaryFence(state);
     restoreTarget = new RestoreTarget(state, engine, reportTrigger::requestRun);
   }
 
@@ -301,7 +302,7 @@ final class ActivePartition {
             .setTerm(state.leader.getTerm())
             .setSequence(++reportSequence)
             .setCommitted(assignment)
-            .setDeploymentSequence(state.counters.deploymentSequence)
+            .setDeploymentSequence(deployments.getEffectiveSequence())
             .setDeploymentFailure(deployments.getFailure())
             .setPurgeBoundMillis(
                 state.counters.isRestoring

@@ -16,6 +16,7 @@ import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,16 +30,22 @@ final class DeploymentInstaller {
 
   private final PartitionState state;
   private final Engine engine;
+  private final BooleanSupplier isEngineTicking;
   private final Runnable onProgress;
 
   /** Those of the installation in progress, and of finished ones that the store lacks. */
   private final ArrayDeque<ByteBudget.Reservation> reservations = new ArrayDeque<>();
 
+  /** The last deployment whose start events are in effect in all slots, or 0 if that is unknown. */
+  private long effectiveSequence;
+
   private boolean isInstalling;
   private long earliestRetryMillis;
   private String failure = "";
 
-  DeploymentInstaller(PartitionState state, Engine engine, Runnable onProgress) {
+  DeploymentInstaller(
+      PartitionState state, Engine engine, BooleanSupplier isEngineTicking, Runnable onProgress) {
+    this.isEngineTicking = isEngineTicking;
     this.state = state;
     this.engine = engine;
     this.onProgress = onProgress;
@@ -49,6 +56,11 @@ final class DeploymentInstaller {
     return failure;
   }
 
+  /** Its report acknowledges the deployments. The control tier keeps the maximum. */
+  long getEffectiveSequence() {
+    return effectiveSequence;
+  }
+
   boolean hasPendingReclamation() {
     List<Deployment> summaries = state.environment.metadata.getDeploymentsList();
     int installedCount = (int) Math.min(state.counters.deploymentSequence, summaries.size());
@@ -57,6 +69,15 @@ final class DeploymentInstaller {
   }
 
   void installNextDeployment() {
+    if (effectiveSequence < state.counters.deploymentSequence) {
+      if (!engine.isUpdatingStartEvents()) {
+        effectiveSequence = state.counters.deploymentSequence;
+        onProgress.run();
+      } else if (isEngineTicking.getAsBoolean()) {
+        // The next deployment could remove a start event before it has taken effect.
+        return;
+      }
+    }
     Metadata metadata = state.environment.metadata;
     if (isInstalling
         || state.counters.deploymentSequence >= metadata.getDeploymentsCount()

@@ -18,6 +18,7 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -27,7 +28,7 @@ import java.util.function.LongConsumer;
  * Each step of an installation appends the name of one resource to a record, and writes the size of
  * that resource twice to another.
  */
-record CounterEngine(EngineHost host) implements Engine {
+record CounterEngine(EngineHost host, BooleanSupplier startEventsPending) implements Engine {
   /** In a key, precedes the decimal key of the definition to which the record refers. */
   static final String REFERENCE_PREFIX = "definition-";
 
@@ -88,6 +89,11 @@ record CounterEngine(EngineHost host) implements Engine {
         PublishMessage.newBuilder().setCorrelationKey("key").setMessageIdBytes(payload);
     executeRequest(
         new GatewayId(0, 0), Request.newBuilder().setPublishMessage(message).build(), transaction);
+  }
+
+  @Override
+  public boolean isUpdatingStartEvents() {
+    return startEventsPending.getAsBoolean();
   }
 
   @Override

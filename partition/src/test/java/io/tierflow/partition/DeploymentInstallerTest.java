@@ -31,6 +31,25 @@ class DeploymentInstallerTest {
   }
 
   @Test
+  void theAcknowledgementAndTheNextDeploymentWaitForTheStartEvents() {
+    PartitionFixture fixture = new PartitionFixture(1);
+    fixture.isUpdatingStartEvents = true;
+    fixture.publishDeployment(createDeployment(0, "a"));
+    fixture.publishDeployment(createDeployment(0, "b"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    fixture.startNewTerm(1);
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(readStepLog(fixture, 1)).isEqualTo("a");
+    assertThat(fixture.getReport(1).getDeploymentSequence()).isZero();
+
+    fixture.isUpdatingStartEvents = false;
+    fixture.scheduler.runFor(Duration.ofMillis(100));
+
+    assertThat(readStepLog(fixture, 1)).isEqualTo("ab");
+    assertThat(fixture.getReport(1).getDeploymentSequence()).isEqualTo(2);
+  }
+
+  @Test
   void thePartitionsOfALoopHoldOneLargeDeploymentAtATime() {
     PartitionFixture fixture = new PartitionFixture(1);
     fixture.sessions.get(1).setHeld(true);

@@ -39,6 +39,7 @@ final class PartitionFixture implements Network, ReportSink {
   final List<Long> unknownCallIds = new ArrayList<>();
   final List<AttemptTiming> timings = new ArrayList<>();
   final List<EngineHost> engineHosts = new ArrayList<>();
+  boolean isUpdatingStartEvents;
   final PartitionHost host;
   final SimulatedProcess process;
   double handoffLossProbability;
@@ -64,7 +65,7 @@ final class PartitionFixture implements Network, ReportSink {
             new PartitionObserver() {},
             engineHost -> {
               engineHosts.add(engineHost);
-              return new CounterEngine(engineHost);
+              return new CounterEngine(engineHost, () -> isUpdatingStartEvents);
             });
     metadata.addGroupsBuilder().setGroupId(1).addInitialSlots(Slots.createRange(0, Slots.COUNT));
     metadata.addGroupsBuilder().setGroupId(2);

@@ -48,6 +48,13 @@ public interface Engine {
   Installation prepareInstallation(Deployment summary, long nowMillis) throws InstallationException;
 
   /**
+   * Whether the start timers or the waiting start messages of an owned slot may not follow the
+   * installed versions yet. Until it is false, the host neither acknowledges an installation nor
+   * begins the next. It needs {@link #onTick} to become false.
+   */
+  boolean isUpdatingStartEvents();
+
+  /**
    * Passes the keys of the definitions that a slot's {@code record} needs to {@code consumer}. It
    * runs on another thread.
    */

@@ -53,6 +53,11 @@ public final class RangeScanner {
     return remainingRanges.isEmpty() && !isScanning;
   }
 
+  /** Unlike {@link #isIdle}, this includes the tasks of the last pages. */
+  public boolean isFinished() {
+    return isIdle() && tasks.getSize() == 0;
+  }
+
   public void releaseSlots(SlotRange slots) {
     tasks.releaseSlots(slots);
   }

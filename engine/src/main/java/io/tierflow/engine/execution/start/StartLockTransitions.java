@@ -33,6 +33,11 @@ public final class StartLockTransitions {
   /** The new holders, in this transaction, of locks for which publications are held. */
   private final List<Long> yieldingHolderKeys = new ArrayList<>(0);
 
+  /** The process whose suspended starts this transaction resumes, or the empty string. */
+  private String resumedProcessId = "";
+
+  private long resumeMillis;
+
   public StartLockTransitions(MessageContext execution) {
     this.execution = execution;
   }
@@ -93,13 +98,20 @@ public final class StartLockTransitions {
 
   /**
    * Returns the time at which a start message must not have expired: the logical time of the
-   * instance that has released the lock, or else the present.
+   * instance that has released the lock, the return of its start event, or else the present.
    */
   public long getStartMillis(Mailbox mailbox, String processId) {
     StartLock lock = mailbox.findStartLock(processId);
-    return lock == null || lock.getPredecessorKey() == 0
-        ? execution.getTimeMillis()
-        : loadPredecessor(lock).getClock().getMillis();
+    if (lock != null && lock.getPredecessorKey() != 0) {
+      return loadPredecessor(lock).getClock().getMillis();
+    }
+    return processId.equals(resumedProcessId) ? resumeMillis : execution.getTimeMillis();
+  }
+
+  /** {@code slotMillis} is the time at which a start event of the process has returned. */
+  void setResumeMillis(String processId, long slotMillis) {
+    resumedProcessId = processId;
+    resumeMillis = Math.min(slotMillis, execution.getTimeMillis());
   }
 
   /** Lets {@link #advanceNext} see the ended instance, if any, that waits for this matching. */

@@ -4,6 +4,8 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.TransactionExecutor;
+import io.tierflow.engine.index.TaskQueue;
+import io.tierflow.protocol.schema.SlotRange;
 import java.util.List;
 import java.util.Set;
 
@@ -17,10 +19,12 @@ public final class StartTimerTasks {
 
   private final TransactionExecutor executor;
   private final Set<String> failedProcessIds;
+  private final TaskQueue tasks;
   private long nextRetryMillis;
 
   public StartTimerTasks(TransactionExecutor executor) {
     this.executor = executor;
+    tasks = new TaskQueue(executor.services().host());
     failedProcessIds = executor.services().failedStartProcessIds();
   }
 
@@ -42,7 +46,16 @@ public final class StartTimerTasks {
             failedProcessIds.add(processId);
           }
         };
-    executor.services().host().submitTask(slot, task);
+    tasks.addTask(slot, task);
+  }
+
+  /** A task that has failed does not count until its retry. */
+  public boolean hasPendingTasks() {
+    return tasks.getSize() > 0;
+  }
+
+  public void releaseSlots(SlotRange slots) {
+    tasks.releaseSlots(slots);
   }
 
   public void onTick() {

@@ -8,6 +8,7 @@ import io.tierflow.engine.execution.ActionExecutor;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.index.RangeScanner;
+import io.tierflow.engine.schema.LatestDefinition;
 import io.tierflow.engine.schema.SuspendedStart;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.message.BufferedMessage;
@@ -22,7 +23,8 @@ import java.util.function.BiConsumer;
  * The index of the channels whose next start message waits for no lock, but for its start event,
  * which the latest version of the process lacks. Each installation and each acquired slot makes it
  * look for the events that have returned. An entry is due when its message expires, and then gives
- * way to one for the channel's next message.
+ * way to one for the channel's next message. A resumed start counts from the installation, however
+ * late the scan reaches it.
  */
 public final class SuspendedStarts {
 
@@ -83,6 +85,11 @@ public final class SuspendedStarts {
     scanner.releaseSlots(slots);
   }
 
+  /** Whether a start event may have returned for an entry that has not been resumed. */
+  public boolean isScanPending() {
+    return !scanner.isFinished() || unscannedSlots.stream().anyMatch(index::mayHaveEntries);
+  }
+
   public void onTick() {
     if (!unscannedSlots.isEmpty() && scanner.isIdle() && !index.hasUnprobedSlots()) {
       unscannedSlots.stream()
@@ -101,12 +108,14 @@ public final class SuspendedStarts {
       return;
     }
     String processId = entry.getProcessId();
+    LatestDefinition latest = state.getDefinitions().readLatest(processId);
     boolean hasStartEvent =
-        state
-            .getDefinitions()
-            .readLatest(processId)
-            .getStartMessageNamesList()
-            .contains(entry.getChannel().getName());
+        latest.getStartMessageNamesList().contains(entry.getChannel().getName());
+    if (hasStartEvent && latest.getInstalledAtMillis() != 0) {
+      execution
+          .getStartLockTransitions()
+          .setResumeMillis(processId, execution.toSlotTime(latest.getInstalledAtMillis()));
+    }
     if (hasStartEvent || DueIndex.getDueMillis(key) <= execution.getTimeMillis()) {
       execution.getTransaction().delete(key);
       Channel channel = state.getChannel(entry.getChannel());
