@@ -308,6 +308,34 @@ class ModificationTest extends EngineFixture {
   }
 
   @Test
+  void tokenInAnotherEventSubProcessAlsoEndsTheInterruption() {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            SEQUENCE,
+            createEventSubProcess("stopped", true, createMessage("stop"), createTask("stopTask")),
+            createEventSubProcess("failed", true, Models.ERROR, createTask("errorTask")));
+    client.publishMessage("stop", "k", 0, "{}");
+
+    repair.modifyInstance(key, createMove("stopTask", "errorTask"));
+    client.publishMessage("stop", "k", 0, "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("stopped", "stopTask");
+  }
+
+  @Test
+  void runningCompensationCannotRepeatWithoutItsHandlers() {
+    long key =
+        deployAndStart(
+            "{}",
+            ModificationEquivalenceTest.createCompensation(
+                "x", createTask("x isForCompensation='true'")));
+    client.completeJob("book", "{}");
+
+    assertRejected(key, createMove("throw", "throw"), INVALID_ARGUMENT, "has started its handlers");
+  }
+
+  @Test
   void startInstructionsReplaceTheStartEvent() {
     repair.deployProcess(
         PROCESS,

@@ -266,9 +266,10 @@ final class Activations {
     }
   }
 
-  /** A token outside its event sub-processes undoes the interruption of {@code scope}. */
+  /** A token outside the running event sub-process undoes the interruption of {@code scope}. */
   private void resumeInterruptedScope(Element scope, FlowNode child) throws Rejection {
-    if (scope.getDetails().getInterrupted() && !(child instanceof EventSubProcess)) {
+    if (scope.getDetails().getInterrupted()
+        && !(child instanceof EventSubProcess && !listChildren(scope, child).isEmpty())) {
       budget.chargeEntries(ElementMapping.listEvents(scope.getNode()).size());
       scope.editDetails().clearInterrupted();
       resumedScopes.add(scope);

@@ -11,6 +11,7 @@ import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.event.OperationEvents;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.flow.Compensations;
 import io.tierflow.engine.execution.flow.Events;
 import io.tierflow.engine.execution.flow.JoinIncidents;
 import io.tierflow.engine.execution.flow.Joins;
@@ -202,6 +203,13 @@ public final class ModificationRun {
         && body.getId().equals(targetId)) {
       throw createInvalidArgument(
           "%s is one item of a multi-instance activity, and cannot be repeated alone. Select '%s' by its id to repeat all items"
+              .formatted(source, targetId));
+    }
+    if (Compensations.isThrowEvent(source.getNode())
+        && source.getState() == ElementState.ACTIVE
+        && Compensations.isThrowEvent(activations.getNode(targetId))) {
+      throw createInvalidArgument(
+          "%s has started its handlers, which cannot be started again by '%s'. Move the handlers instead"
               .formatted(source, targetId));
     }
     switch (move.getAncestorRule()) {
