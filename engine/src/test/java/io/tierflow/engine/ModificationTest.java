@@ -437,6 +437,10 @@ class ModificationTest extends EngineFixture {
 
     assertThat(client.queryInstance(key).getInstance().getIncidentsList()).isEmpty();
     assertThat(client.activateJobs("ship")).hasSize(shipCount);
+    Modification.Builder termination = Modification.newBuilder();
+    List.of("ship", "second", "bill").forEach(id -> termination.addTerminations(selectId(id)));
+    repair.modifyInstance(key, termination);
+    assertThat(client.isRunning(key)).as("a token waits at the first join").isFalse();
   }
 
   @Test
