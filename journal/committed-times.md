@@ -18,8 +18,9 @@ a command between slots carried that time as a delay, `sent_at - start`, which t
 ## Rules
 
 1. **Conversion** (`SlotCommandTimes.toReceiverMillis`). A command is sent before it arrives, and after the probe that it answers. That bounds the difference of the clocks, and the receiver takes the value in those bounds that is nearest to 0.
-   With equal clocks that is 0 after any delay. If the receiver is ahead, the error makes the wait earlier and keeps the message. If it is behind, a delayed command can make the wait later by at most the difference.
-2. **Probes** only measure. An open that seems 500 ms old gets one if its channel has a message that may have expired since. A delivery gets one from 2 s, the size of a step of the calendar, so that a queue under overload does not double the deliveries.
+   With equal clocks that is 0 after any delay. Once a probe has shown that they differ, it takes the earlier bound, whose error keeps the message.
+   A wait can still be late by the difference, if the receiver's clock is behind and a delay hides that.
+2. **Probes** only measure. An open that seems 500 ms old or early gets one if its channel has a message that may have expired since. A delivery gets one from 2 s, the size of a step of the calendar, so that a queue under overload does not double the deliveries.
 3. **Tokens** (`TokenTimes`). An input that is older than its instance's clock is a *late step*, and counts from its own time. A join stores the time of each waiting token, and a scope that of its latest completion. A token that passes either takes the later time.
    Other steps read none of this. Release 0.3.0 had such times without the clock, and they could not order inputs; the clock still does that.
 4. **Queues.** An open that is under 500 ms old still queues by arrival, unless that costs it a buffered message. Otherwise a clock that is 10 ms behind would let a later instance pass an acknowledged one.

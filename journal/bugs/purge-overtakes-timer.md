@@ -1,5 +1,7 @@
 # The purge deleted a message that an unfinished timer's wait would have taken
 
+[Every long step](purge-overtakes-step-of-call.md) has since held the bound, [in any number](many-timer-steps-release-purge.md).
+
 **Found by** reading the code, and confirmed by `PurgeBoundTest`.
 
 **Symptom.** A message that expired after a timer's due time was deleted before the wait behind that timer began, if more than the watermark's lag of 5 to 10 s passed in between.

@@ -12,6 +12,7 @@ import io.tierflow.engine.api.InstallationException;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
+import io.tierflow.engine.barrier.WatermarkFreshness;
 import io.tierflow.engine.batch.BatchCoordinator;
 import io.tierflow.engine.batch.BatchWorker;
 import io.tierflow.engine.codec.RecordKind;
@@ -131,6 +132,7 @@ public final class WorkflowEngine implements Engine {
             new Outbox(host, RecordKind.THROWN_SIGNAL, this::sendOrHoldSignal),
             new SignalBarrier(host, outbox, timerProgress),
             timerProgress,
+            new WatermarkFreshness(host),
             jobDispatcher,
             new LinkedHashSet<>(),
             holds,
@@ -298,6 +300,7 @@ public final class WorkflowEngine implements Engine {
     outboxes.forEach(outbox -> outbox.acquireSlots(slots));
     services.signalBarrier().acquireSlots(slots);
     services.timerProgress().resetLateTimers();
+    services.watermark().resetCount();
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
@@ -348,6 +351,7 @@ public final class WorkflowEngine implements Engine {
   public void onTick() {
     outboxes.forEach(Outbox::onTick);
     services.signalBarrier().onTick();
+    services.watermark().onTick();
     services.jobDispatcher().onTick();
     failedGatewayLeases.onTick();
     dueIndexes.forEach(DueIndex::onTick);
@@ -377,6 +381,7 @@ public final class WorkflowEngine implements Engine {
     dueIndexes.forEach(DueIndex::onTimeOffsetsChanged);
     outboxes.forEach(Outbox::recomputePurgeBound);
     services.timerProgress().resetLateTimers();
+    services.watermark().resetCount();
     dateTimerRescheduler.restartReview();
   }
 

@@ -22,6 +22,7 @@ import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UpdateJob;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,62 @@ class CommittedTimeTest extends EngineFixture {
         };
 
     assertThat(runOutage(branch)).containsExactly("received");
+  }
+
+  /** The first copy of the open is held, and seems to come from the future nevertheless. */
+  @Test
+  void heldOpenFromAClockThatIsAheadKeepsItsMessage() {
+    long key = deployAndStart(VARIABLES, connectItems(START, DELAY, REMOTE_WAIT, RECEIVED));
+    client.publishMessage("scan", "remote", 4_000, "{}");
+    cluster.slotCommandInterceptor =
+        payload -> {
+          SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
+          return SlotCommandTimes.shiftTimes(command, command.hasOpen() ? HOUR_MILLIS : 0)
+              .toByteString();
+        };
+    cluster.minDelayMillis = 10_000;
+
+    cluster.runFor(90_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void instanceOfAStartMessageWithoutAKeyBeginsAtThePublication() {
+    String start = createNode("startEvent", "start", createMessage("order"));
+    client.deployResource(createProcess(PROCESS, connectItems(start, LAST_WAIT, RECEIVED)));
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(client.createPublishRequest("order", "", 0, VARIABLES));
+    client.publishMessage("stop", "k", 3_000, "{}");
+    cluster.runFor(7_000);
+
+    cluster.lossProbability = 0;
+    cluster.runFor(2_000);
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void lookupOfALeaseDoesNotPostponeTheWaitBehindADelayedMessage(int featureLevel) {
+    cluster.featureLevel = featureLevel;
+    long key =
+        deployAndStart(
+            VARIABLES,
+            connectItems(START, REMOTE_WAIT, LAST_WAIT, RECEIVED),
+            connectItems("start", createTask("work")));
+    long jobKey = client.activateJob("work").getLease().getJobKey();
+    client.publishMessage("stop", "k", 2_000, "{}");
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(client.createPublishRequest("scan", "remote", HOUR_MILLIS, "{}"));
+    cluster.runFor(5_000);
+
+    client.sendAndExpectOk(
+        client.startRequestForKey(jobKey).setUpdateJob(UpdateJob.newBuilder().setJobKey(jobKey)));
+    cluster.lossProbability = 0;
+    cluster.runFor(2_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactlyInAnyOrder("work", "received");
   }
 
   /** Release 0.4.0 could not continue a late step. */

@@ -23,6 +23,7 @@ import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,36 @@ class PurgeBoundTest extends EngineFixture {
     injectFault(fault);
     cluster.runFor(1_000);
     cluster.blockedSlots.clear();
+
+    assertFirstValueIsReceived(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void expiredMessageIsRetainedDuringTheStepOfACall(String fault) {
+    client.deployResource(createProcess(PROCESS, connectItems(START, STEPS, WAIT, RECEIVED)));
+    publishValue(1);
+    cluster.pauseTasks();
+    long key = client.createHeldInstance(PROCESS, "k", VARIABLES);
+    runTasksSlowlyFor(100_000);
+    injectFault(fault);
+    runTasksSlowlyFor(200_000);
+
+    assertFirstValueIsReceived(key);
+  }
+
+  @Test
+  void watermarkFromBeforeABackwardStepPurgesNothing() {
+    long key = deployAndStart(VARIABLES, connectItems(START, DELAY, WAIT, RECEIVED));
+    cluster.runFor(1_000);
+    publishValue(1);
+    // No tick follows, so the watermark stands still as in an outage.
+    cluster.nowMillis += 600_000;
+    cluster.timeOffset =
+        TimeOffset.newBuilder().setMillis(500_000).setCorrectedAtMillis(cluster.nowMillis).build();
+    cluster.partitions.forEach(partition -> partition.engine.onTimeOffsetsChanged());
+    client.publishMessage("scan", "remote", 0, "{}");
+    cluster.timeOffset = TimeOffset.getDefaultInstance();
 
     assertFirstValueIsReceived(key);
   }

@@ -47,6 +47,9 @@ public final class TimerProgress {
   /** The due time of each timer that has left its instance unsettled. */
   private final NavigableMap<Long, Long> stepsByInstanceKey = new TreeMap<>();
 
+  /** The time of each long step that another input began, in a process that catches messages. */
+  private final Map<Long, Long> untimedStepsByInstanceKey = new HashMap<>();
+
   /** Has the unsettled instances with an unfinished timer. Any other may catch every event. */
   private final Map<Long, CaughtEvents> eventsByInstanceKey = new HashMap<>();
 
@@ -82,7 +85,7 @@ public final class TimerProgress {
       } else if (!events.signals().isEmpty()) {
         dropTimer(instanceKey, markerKey, false);
       } else {
-        addDroppedTimer(Keys.createKey(Keys.getSlot(instanceKey), SIGNAL_FREE_COUNTER), markerKey);
+        holdPurgeBound(instanceKey, markerKey);
       }
     }
     if (findFirstDueMillis(instanceKey) != Long.MAX_VALUE) {
@@ -113,8 +116,8 @@ public final class TimerProgress {
   }
 
   /**
-   * Returns a calendar time before which no timer or held call will begin a wait for a message, or
-   * 0.
+   * Returns a calendar time before which no timer, long step or held call will begin a wait for a
+   * message, or 0.
    */
   public long getPurgeBoundMillis() {
     // Without signals, nothing else removes them.
@@ -125,10 +128,14 @@ public final class TimerProgress {
           return events == null || events.hasMessages();
         });
     lateMessageTimers.removeFinished(unfinishedMillis);
+    long boundMillis =
+        untimedStepsByInstanceKey.entrySet().stream()
+            .mapToLong(step -> toCalendarMillis(step.getKey(), step.getValue()))
+            .reduce(Math.min(unfinishedMillis, lateMessageTimers.getFirstDueMillis()), Math::min);
     // The waits of a held call count from its arrival.
     return heldInputs.getInstanceKeys().stream()
         .mapToLong(key -> toCalendarMillis(key, heldInputs.getFirstChangeMillis(key)))
-        .reduce(Math.min(unfinishedMillis, lateMessageTimers.getFirstDueMillis()), Math::min);
+        .reduce(boundMillis, Math::min);
   }
 
   /**
@@ -139,6 +146,21 @@ public final class TimerProgress {
   public void dropTimer(long instanceKey, ByteString key, boolean needsIndex) {
     boolean isOwner = needsIndex || namesByLongRunningKey.containsKey(instanceKey);
     addDroppedTimer(isOwner ? instanceKey : Keys.createKey(Keys.getSlot(instanceKey), 0), key);
+  }
+
+  /** Holds the purge bound, and no signal, until the instance has settled. */
+  public void onUntimedStep(long instanceKey, ByteString markerKey) {
+    if (untimedStepsByInstanceKey.size() < MAX_UNSETTLED_COUNT
+        || untimedStepsByInstanceKey.containsKey(instanceKey)) {
+      untimedStepsByInstanceKey.put(instanceKey, DueIndex.getDueMillis(markerKey));
+    } else {
+      holdPurgeBound(instanceKey, markerKey);
+    }
+  }
+
+  /** Holds the purge bound, and no signal, until a later scan runs {@code markerKey} again. */
+  private void holdPurgeBound(long instanceKey, ByteString markerKey) {
+    addDroppedTimer(Keys.createKey(Keys.getSlot(instanceKey), SIGNAL_FREE_COUNTER), markerKey);
   }
 
   private void addDroppedTimer(long ownerKey, ByteString key) {
@@ -159,6 +181,9 @@ public final class TimerProgress {
   }
 
   public void onSettled(long instanceKey) {
+    if (!untimedStepsByInstanceKey.isEmpty()) {
+      untimedStepsByInstanceKey.remove(instanceKey);
+    }
     if (stepsByInstanceKey.isEmpty()
         && eventsByInstanceKey.isEmpty()
         && namesByLongRunningKey.isEmpty()) {
@@ -172,6 +197,9 @@ public final class TimerProgress {
   }
 
   public void releaseSlots(SlotRange slots) {
+    untimedStepsByInstanceKey
+        .keySet()
+        .removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
     stepsByInstanceKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
     eventsByInstanceKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
     messageCountsByInstanceKey.keySet().retainAll(stepsByInstanceKey.keySet());

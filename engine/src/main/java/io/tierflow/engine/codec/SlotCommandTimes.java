@@ -24,18 +24,24 @@ public final class SlotCommandTimes {
    * the probe that it answers. See journal/committed-times.md.
    */
   public static long toReceiverMillis(SlotCommand command, long senderMillis, long arrivalMillis) {
-    long sentAtMillis = command.getSentAtMillis();
-    long minLeadMillis = Math.max(0, command.getProbeMillis() - sentAtMillis);
-    return senderMillis + Math.min(minLeadMillis, arrivalMillis - sentAtMillis);
+    long maxLeadMillis = arrivalMillis - command.getSentAtMillis();
+    if (command.getProbeMillis() == 0) {
+      return senderMillis + Math.min(0, maxLeadMillis);
+    }
+    // Once the clocks are known to differ, the earlier bound keeps the message.
+    long minLeadMillis = command.getProbeMillis() - command.getSentAtMillis();
+    boolean differs = minLeadMillis > 0 || maxLeadMillis <= -TOLERANCE_MILLIS;
+    return senderMillis + Math.min(differs ? minLeadMillis : 0, maxLeadMillis);
   }
 
   /**
-   * Returns whether {@code command} seems at least {@code ageMillis} old. It was then delayed, or
-   * the receiver's clock is ahead, and only a copy that answers a probe tells which.
+   * Returns whether {@code command} seems to have been sent at least {@code ageMillis} before or
+   * after its arrival. Only a copy that answers a probe separates its delay from the difference of
+   * the clocks.
    */
   public static boolean needsProbe(SlotCommand command, long ageMillis, Transaction transaction) {
     return command.getProbeMillis() == 0
-        && transaction.getTimeMillis() - command.getSentAtMillis() >= ageMillis
+        && Math.abs(transaction.getTimeMillis() - command.getSentAtMillis()) >= ageMillis
         && transaction.getFeatureLevel() >= MIN_PROBE_FEATURE_LEVEL;
   }
 

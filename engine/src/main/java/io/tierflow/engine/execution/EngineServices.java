@@ -5,6 +5,7 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
+import io.tierflow.engine.barrier.WatermarkFreshness;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.index.DueIndex;
@@ -32,6 +33,7 @@ public record EngineServices(
     Outbox signalOutbox,
     SignalBarrier signalBarrier,
     TimerProgress timerProgress,
+    WatermarkFreshness watermark,
     JobDispatcher jobDispatcher,
     Set<String> failedStartProcessIds,
     Holds holds,

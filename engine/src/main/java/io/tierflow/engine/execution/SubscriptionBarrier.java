@@ -216,7 +216,7 @@ public final class SubscriptionBarrier implements InputBarrier {
         .mayContainName(messageName)) {
       return false;
     }
-    return (instance.getAttributes().getTimerStepDueMillis() != 0 && !isSettled(instance))
+    return (TimerSteps.isInTimerStep(instance) && !isSettled(instance))
         || hasEarlierTimer(instance, source);
   }
 

@@ -162,7 +162,8 @@ public final class Retention {
     EngineServices services = execution.getServices();
     long boundMillis =
         Math.min(
-            services.outbox().getPurgeBoundMillis(), services.host().getPurgeWatermarkMillis());
+            services.outbox().getPurgeBoundMillis(),
+            services.watermark().getWatermarkMillis(execution.getTransaction().getTimeOffset()));
     BufferedMessage firstLive = LiveMessages.findFirstLive(channel);
     long heldMillis =
         firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis();

@@ -35,18 +35,24 @@ public final class SignalSender {
   /**
    * Starts an instance exactly once in a pseudo-random slot. All messages without a correlation key
    * share one slot, and their instances must not. The start travels as a signal whose name no model
-   * can contain, and which therefore needs no barrier.
+   * can contain, and which therefore needs no barrier. Its logical time is {@code startMillis}.
    */
-  public void startInOtherSlot(StartSubscription start, long messageKey, ByteString variables) {
+  public void startInOtherSlot(
+      StartSubscription start, long messageKey, ByteString variables, long startMillis) {
+    long delayMillis =
+        execution.getTransaction().getFeatureLevel() >= 5
+            ? execution.getTimeMillis() - startMillis
+            : 0;
     long outboxId = execution.getTransaction().generateKey();
     sendSignal(
         ThrownSignal.newBuilder()
             .setOutboxId(outboxId)
             .setName("\0" + outboxId)
             .setStart(start)
-            .setStartMessageKey(messageKey),
+            .setStartMessageKey(messageKey)
+            .setStartDelayMillis(delayMillis),
         variables,
-        execution.getTimeMillis());
+        startMillis);
   }
 
   void acknowledgeSignal(long outboxId) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.barrier.SignalBarrier;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SlotCommands;
@@ -88,7 +89,8 @@ public final class Signals {
    * A signal that the barrier or its channel has no room for, and a start whose deployment has not
    * reached this partition, get no answer and are resent.
    */
-  public void receiveSignal(ThrownSignal signal, boolean hasPassedBarrier) {
+  public void receiveSignal(SlotCommand command, boolean hasPassedBarrier) {
+    ThrownSignal signal = command.getSignal();
     if (isPublished(signal)) {
       acknowledgeUnlessPending(signal);
       return;
@@ -104,9 +106,13 @@ public final class Signals {
       } else if (definitions.findByKey(definitionKey) != null) {
         long key = publishThrown(signal, ByteString.EMPTY);
         Channel channel = getChannel(signal.getName());
+        long startMillis = signal.getThrowTimeMillis() - signal.getStartDelayMillis();
         execution
             .getEventStarts()
-            .startInstance(signal.getStart(), channel.getRef(), key, signal.getVariables());
+            .startInstance(signal.getStart(), channel.getRef(), key, signal.getVariables())
+            .getClock()
+            .startAt(
+                SlotCommandTimes.toReceiverMillis(command, startMillis, execution.getTimeMillis()));
       }
     } else if (hasPassedBarrier) {
       if (PendingSignals.hasCapacity(getChannel(signal.getName()))) {
@@ -116,7 +122,7 @@ public final class Signals {
       EngineHost.Task task =
           execution
               .getExecutor()
-              .createTask(delayed -> new Signals(delayed).receiveSignal(signal, true));
+              .createTask(delayed -> new Signals(delayed).receiveSignal(command, true));
       tryDelaySignal(
           new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
           signal.getSerializedSize(),

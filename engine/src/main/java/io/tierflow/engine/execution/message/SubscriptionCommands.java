@@ -30,8 +30,8 @@ public final class SubscriptionCommands {
   private static final long MAX_FAILING_OPEN_MILLIS = 30_000;
 
   /**
-   * A delivery that seems this old costs a round trip. A smaller lead of this slot's clock is not
-   * measured, and makes the next waits begin earlier.
+   * A delivery that seems this old or early costs a round trip. A smaller difference of the clocks
+   * is not measured.
    */
   private static final long MIN_PROBED_AGE_MILLIS = 2_000;
 

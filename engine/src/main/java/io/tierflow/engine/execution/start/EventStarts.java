@@ -78,7 +78,12 @@ public final class EventStarts {
       startedCount++;
     }
     if (isDistributed) {
-      startInOtherSlot(start, channel.getRef(), message.getKey(), message.getVariables());
+      startInOtherSlot(
+          start,
+          channel.getRef(),
+          message.getKey(),
+          message.getVariables(),
+          execution.getTimeMillis());
     } else {
       Instance instance =
           startInstance(start, channel.getRef(), message.getKey(), message.getVariables());
@@ -166,7 +171,12 @@ public final class EventStarts {
   private void runDeferredStart(
       StartSubscription start, DeferredStartsRecord record, long messageKey) {
     if (record.getIsDistributed()) {
-      startInOtherSlot(start, record.getChannel(), messageKey, record.getVariables());
+      startInOtherSlot(
+          start,
+          record.getChannel(),
+          messageKey,
+          record.getVariables(),
+          record.getPublishTimeMillis());
     } else {
       Instance instance =
           startInstance(start, record.getChannel(), messageKey, record.getVariables());
@@ -192,9 +202,13 @@ public final class EventStarts {
   }
 
   private void startInOtherSlot(
-      StartSubscription start, ChannelRef channel, long messageKey, ByteString variables) {
+      StartSubscription start,
+      ChannelRef channel,
+      long messageKey,
+      ByteString variables,
+      long startMillis) {
     execution.getPendingStarts().addStart(channel, messageKey);
-    new SignalSender(execution).startInOtherSlot(start, messageKey, variables);
+    new SignalSender(execution).startInOtherSlot(start, messageKey, variables, startMillis);
   }
 
   private ByteString createPageKey(long messageKey, int startIndex) {

@@ -5,6 +5,7 @@ import io.tierflow.bpmn.model.CaughtNames;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.SubscriptionBarrier;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * stays in the index at the timer's due time, so that a new term or owner of the slot finds the
  * step as it finds an overdue timer. The marker is a timer entry with the event index 0, which is
  * that of the process and therefore fires nothing.
+ *
+ * <p>A long step of any other input gets an <em>untimed</em> marker, which only holds the purge
+ * bound: no signal and no publication waits for it.
  */
 public final class TimerSteps {
   private TimerSteps() {}
@@ -38,12 +42,18 @@ public final class TimerSteps {
     InstanceAttributes.Builder attributes = instance.editAttributes();
     CaughtNames signals = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
     var events = new TimerProgress.CaughtEvents(signals, mayCatchMessages(execution, instance));
-    if (firedDueMillis != 0
-        && attributes.getTimerStepDueMillis() == 0
-        && (!signals.isEmpty() || events.hasMessages())) {
-      attributes.setTimerStepDueMillis(
-          Math.min(firedDueMillis, instance.getClock().getStepMillis()));
-      execution.getDueTasks().putStepMarker(instance);
+    if (firedDueMillis != 0) {
+      attributes.clearIsStepUntimed();
+    }
+    long stepMillis = instance.getClock().getStepMillis();
+    if (attributes.getTimerStepDueMillis() == 0) {
+      if (firedDueMillis != 0 && (!signals.isEmpty() || events.hasMessages())) {
+        attributes.setTimerStepDueMillis(Math.min(firedDueMillis, stepMillis));
+        execution.getDueTasks().putStepMarker(instance);
+      } else if (events.hasMessages() && needsUntimedMarker(execution, instance)) {
+        attributes.setTimerStepDueMillis(stepMillis).setIsStepUntimed(true);
+        execution.getDueTasks().putStepMarker(instance);
+      }
     }
     TimerProgress progress = execution.getServices().timerProgress();
     long key = instance.getKey();
@@ -55,10 +65,25 @@ public final class TimerSteps {
       execution.getTransaction().runAfterSuccess(() -> progress.onLongRunning(key, names));
     }
     ByteString markerKey =
-        attributes.getTimerStepDueMillis() == 0
-            ? null
-            : execution.getDueTasks().createStepMarkerKey(instance);
+        isInTimerStep(instance) ? execution.getDueTasks().createStepMarkerKey(instance) : null;
     execution.getTransaction().runAfterSuccess(() -> progress.onUnsettled(key, events, markerKey));
+    if (attributes.getIsStepUntimed()) {
+      ByteString untimedKey = execution.getDueTasks().createStepMarkerKey(instance);
+      execution.getTransaction().runAfterSuccess(() -> progress.onUntimedStep(key, untimedKey));
+    }
+  }
+
+  /** Returns whether a timer has left {@code instance} unsettled. */
+  public static boolean isInTimerStep(Instance instance) {
+    return instance.getAttributes().getTimerStepDueMillis() != 0
+        && !instance.getAttributes().getIsStepUntimed();
+  }
+
+  /** While the task that continues the steps is about as old as they are, it holds the bound. */
+  private static boolean needsUntimedMarker(FlowContext execution, Instance instance) {
+    long taskDueMillis = instance.getAttributes().getStepQueue().getTaskDueMillis();
+    return taskDueMillis - instance.getClock().getStepMillis() >= SlotCommandTimes.TOLERANCE_MILLIS
+        && execution.getTransaction().getFeatureLevel() >= 5;
   }
 
   /** Reports a timer whose entry is due now, and which counts as due {@code delayMillis} ago. */
@@ -74,7 +99,7 @@ public final class TimerSteps {
   }
 
   public static void recordMessage(FlowContext execution, Instance instance) {
-    if (instance.getAttributes().getTimerStepDueMillis() != 0) {
+    if (isInTimerStep(instance)) {
       Set<String> names = listSignalNames(execution, instance);
       TimerProgress progress = execution.getServices().timerProgress();
       long key = instance.getKey();
@@ -86,7 +111,7 @@ public final class TimerSteps {
   public static void endStep(FlowContext execution, Instance instance) {
     if (instance.getAttributes().getTimerStepDueMillis() != 0) {
       execution.getTransaction().delete(execution.getDueTasks().createStepMarkerKey(instance));
-      instance.editAttributes().clearTimerStepDueMillis();
+      instance.editAttributes().clearTimerStepDueMillis().clearIsStepUntimed();
     }
   }
 
