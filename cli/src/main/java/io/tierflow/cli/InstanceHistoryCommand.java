@@ -1,5 +1,6 @@
 package io.tierflow.cli;
 
+import org.jspecify.annotations.Nullable;
 import static io.tierflow.cli.ClientOptions.INSTANCE_KEY;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,11 +30,14 @@ final class InstanceHistoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JsonNode instance = searchAll("SearchInstances", "startDate").path(0);
+    JsonNode page = searchPage("SearchInstances", "startDate", null);
+    JsonNode instance = page.path("items").path(0);
     if (instance.isMissingNode()) {
-      throw new CommandException(
+      List<String> sentences = new ArrayList<>(InstanceListCommand.listOmissions(page));
+      sentences.addFirst(
           "The index has no instance with the key %d. A new one takes a second to appear"
               .formatted(instanceKey));
+      throw new CommandException(String.join(". ", sentences));
     }
     boolean hasPath = !instance.path("historyLevel").asText().equals("INSTANCES");
     ObjectNode history = ClientOptions.createObject();
@@ -91,14 +95,18 @@ final class InstanceHistoryCommand implements Callable<Integer> {
     ArrayNode items = ClientOptions.createObject().arrayNode();
     JsonNode page = null;
     do {
-      ObjectNode search =
-          PageOptions.createSearch(
-              page == null ? null : page.at("/page/endCursor").asText(), PAGE_SIZE);
-      search.putObject("filter").put(INSTANCE_KEY, Long.toString(instanceKey));
-      search.putArray("sort").addObject().put("field", sortField);
-      page = client.runQuery(methodName, search);
+      page =
+          searchPage(methodName, sortField, page == null ? null : page.at("/page/endCursor").asText());
       page.path("items").forEach(items::add);
     } while (page.path("items").size() == PAGE_SIZE);
     return items;
+  }
+
+  private JsonNode searchPage(String methodName, String sortField, @Nullable String cursor)
+      throws IOException {
+    ObjectNode search = PageOptions.createSearch(cursor, PAGE_SIZE);
+    search.putObject("filter").put(INSTANCE_KEY, Long.toString(instanceKey));
+    search.putArray("sort").addObject().put("field", sortField);
+    return client.runQuery(methodName, search);
   }
 }

@@ -1,5 +1,7 @@
 package io.tierflow.cli;
 
+import java.util.List;
+import java.util.ArrayList;
 import static io.tierflow.cli.ClientOptions.INSTANCE_KEY;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -61,7 +63,21 @@ final class InstanceListCommand implements Callable<Integer> {
     client.printPage(result, InstanceListCommand::formatInstance, "No instance matches");
     client.printNote(
         "%,d in all, as of %s".formatted(totalCount, result.at("/index/completeUntil").asText()));
+    listOmissions(result).forEach(client::printNote);
     return 0;
+  }
+
+  /** Returns a sentence for each kind of history that the index's {@code page} lacks. */
+  static List<String> listOmissions(JsonNode page) {
+    List<String> sentences = new ArrayList<>();
+    if (page.at("/index/hasGap").asBoolean()) {
+      sentences.add("The index has missed events, so it lacks some ended instances");
+    }
+    JsonNode truncationTime = page.at("/index/truncatedUntil");
+    if (truncationTime.isTextual()) {
+      sentences.add("The index has deleted what ended until " + truncationTime.asText());
+    }
+    return sentences;
   }
 
   static String formatInstance(JsonNode instance) {

@@ -56,9 +56,8 @@ public final class CoreBridge {
 
   /** Also true until this node has joined, so that a search gets UNAVAILABLE and is retried. */
   boolean hasIndex() {
-    return core.getSearchCalls().hasExternalIndex()
-        || core.getMetadata().getMembersCount() == 0
-        || SearchCalls.isIndexEnabled(core.getMetadata().getHistory().getSettings());
+    return core.getMetadata().getMembersCount() == 0
+        || core.getSearchCalls().hasIndex(core.getMetadata().getHistory().getSettings());
   }
 
   Metadata getMetadata() {

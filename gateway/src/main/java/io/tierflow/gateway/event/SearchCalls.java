@@ -92,9 +92,11 @@ public final class SearchCalls {
     externalIndex = database;
   }
 
-  /** Thread-safe. */
-  public boolean hasExternalIndex() {
-    return externalIndex != null;
+  /** Without a level, the database of an export lacks the new instances. Thread-safe. */
+  public boolean hasIndex(HistorySettings settings) {
+    return externalIndex == null
+        ? isIndexEnabled(settings)
+        : settings.getLevel() != Level.LEVEL_UNSPECIFIED;
   }
 
   /** Calls {@code callback} once. */
@@ -108,6 +110,13 @@ public final class SearchCalls {
           createFailure(Status.UNAVAILABLE, "A restore is in progress. Retry after it finishes"));
     } else if (refusal != null) {
       callback.accept(createFailure(Status.UNAVAILABLE, refusal.response().getErrorMessage()));
+    } else if (metadata.get().hasHistory() && !hasIndex(settings)) {
+      callback.accept(
+          createFailure(
+              Status.INVALID_REQUEST,
+              "This search needs the index, which is off. See 'tierflow history status'"));
+    } else if (callsByQueryId.size() >= MAX_PENDING_COUNT) {
+      callback.accept(TOO_MANY_SEARCHES);
     } else if (external != null) {
       long queryId = registerCall(context.nodeId(), timeoutMillis, callback);
       external.accept(
@@ -116,15 +125,8 @@ public final class SearchCalls {
               context
                   .loop()
                   .execute(() -> onAnswer(answer.toBuilder().setQueryId(queryId).build())));
-    } else if (metadata.get().hasHistory() && !isIndexEnabled(settings)) {
-      callback.accept(
-          createFailure(
-              Status.INVALID_REQUEST,
-              "This search needs the index, which is off. See 'tierflow history status'"));
     } else if (!metadata.get().hasHistory() || isDown(nodeId)) {
       callback.accept(createUnreachable(nodeId));
-    } else if (callsByQueryId.size() >= MAX_PENDING_COUNT) {
-      callback.accept(TOO_MANY_SEARCHES);
     } else {
       sendQuery(nodeId, query, timeoutMillis, callback);
     }

@@ -19,9 +19,6 @@ import java.util.function.Function;
 
 /** The queries that the history index answers. They are eventually consistent. */
 public final class IndexQueries {
-  /** The engine has answered by then, so the caller gets that answer instead. */
-  private static final long ENDED_ITEM_TIMEOUT_MILLIS = 2_000;
-
   private IndexQueries() {}
 
   static List<HttpRoute> createRoutes(RestQueries queries) {
@@ -116,7 +113,7 @@ public final class IndexQueries {
 
   /**
    * Looks in the index for what the engine no longer has. The result is never an item that has not
-   * ended, and stays NOT_FOUND if the index fails.
+   * ended, and is NOT_FOUND only if the index knows that, or is off.
    */
   static JsonQuery includeEndedItem(JsonQuery open, Entity entity, long key) {
     SearchQuery query =
@@ -127,13 +124,15 @@ public final class IndexQueries {
         (api, options, callback) ->
             api.searchIndex(
                 query,
-                options.withTimeoutMillis(ENDED_ITEM_TIMEOUT_MILLIS),
+                options,
                 result ->
                     callback.accept(
                         result.isOk()
                             ? result
                             : CallResult.createFailure(
-                                Outcome.NOT_FOUND,
+                                result.outcome() == Outcome.NOT_FOUND
+                                    ? Outcome.NOT_FOUND
+                                    : Outcome.UNAVAILABLE,
                                 "Nothing that is running has the key %d. %s"
                                     .formatted(key, result.response().getErrorMessage())))));
   }

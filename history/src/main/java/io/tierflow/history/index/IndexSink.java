@@ -183,9 +183,7 @@ public final class IndexSink implements EventSink {
       commitTransaction();
     } while (hasDeletedRows);
     if (usedBytes > limits.maxBytes()) {
-      throw new IOException(
-          "The index is full: running instances take %,d bytes, and its limit is %,d. Raise the limit"
-              .formatted(usedBytes, limits.maxBytes()));
+      throw new IndexFullException(usedBytes, limits.maxBytes());
     }
   }
 
@@ -217,7 +215,7 @@ public final class IndexSink implements EventSink {
     }
   }
 
-  private static IOException wrapFailure(SQLException failure) {
+  static IOException wrapFailure(SQLException failure) {
     return new IOException("The database of the index failed: " + failure.getMessage(), failure);
   }
 }

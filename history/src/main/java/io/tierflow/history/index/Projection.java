@@ -180,10 +180,15 @@ final class Projection {
         .setNumber(CHECKPOINT, event.getCheckpoint());
   }
 
+  static boolean hasEnded(Instance instance) {
+    return instance.getAction() == Instance.Action.COMPLETED
+        || instance.getAction() == Instance.Action.TERMINATED;
+  }
+
   private void applyInstance(Event event, @Nullable Row oldRow) throws SQLException {
     Instance instance = event.getInstance();
     Instance.Action action = instance.getAction();
-    boolean hasEnded = action == Instance.Action.COMPLETED || action == Instance.Action.TERMINATED;
+    boolean hasEnded = hasEnded(instance);
     // The events after a gap can repeat a start, and then repeat all that followed it.
     boolean isStart = action == Instance.Action.STARTED && !event.getIsSnapshot();
     boolean hasMissedEvents = !isStart && (oldRow == null || precedesGap(oldRow));

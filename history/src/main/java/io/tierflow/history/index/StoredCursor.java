@@ -13,7 +13,7 @@ import java.sql.SQLException;
 import java.util.Comparator;
 
 /** Maps the index's cursor to its rows. A cluster's ancestors never change once it has some. */
-final class StoredCursor {
+public final class StoredCursor {
   private StoredCursor() {}
 
   static Cursor readCursor(Tables tables) throws SQLException {
@@ -29,7 +29,7 @@ final class StoredCursor {
   }
 
   /** Returns the cursor without its ancestors. */
-  static Cursor.Builder readPosition(Row status) {
+  public static Cursor.Builder readPosition(Row status) {
     return Cursor.newBuilder()
         .setClusterId(status.getNumber(CLUSTER_ID))
         .setTimelineId(status.getNumber(TIMELINE_ID))

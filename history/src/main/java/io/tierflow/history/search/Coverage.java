@@ -1,5 +1,6 @@
 package io.tierflow.history.search;
 
+import io.tierflow.history.index.StoredCursor;
 import static io.tierflow.history.store.Sql.formatSql;
 import static java.util.Objects.requireNonNull;
 
@@ -34,13 +35,13 @@ final class Coverage {
     if (status.getNumber(Column.IS_FULL) == 1) {
       throw new SearchException(
           Reason.UNAVAILABLE,
-          "The index is full: the running instances exceed its size limit. Raise the limit",
+          "The index is full: the running instances exceed its size limit. See 'tierflow status'",
           null);
     }
     if (status.getNumber(Column.IS_RESYNCHRONIZING) == 1
         || status.getValue(Column.RESOLVED_TIME) == null) {
       throw new SearchException(
-          Reason.UNAVAILABLE, "The index is loading the running instances. Retry later", null);
+          Reason.PENDING, "The index is loading the running instances. Retry later", null);
     }
   }
 
@@ -78,7 +79,21 @@ final class Coverage {
         status.getNumber(Column.RESOLVED_TIME), status.getNumber(Column.USED_BYTES), processes);
   }
 
-  String getCompleteUntil() {
+  IndexPosition getPosition() {
+    return new IndexPosition(
+        StoredCursor.readPosition(status).build(), status.getNumber(Column.RESOLVED_TIME));
+  }
+
+  /** Returns sentences that say why the index can lack an item. */
+  String describeOmissions() {
+    String truncationTime = Field.formatTime(status.getValue(Column.TRUNCATION_TIME));
+    return (status.getNumber(Column.GAP_CHECKPOINT) > 0
+            ? "It has missed events, so it lacks some that have ended"
+            : "It has the changes until " + getCompleteUntil())
+        + (truncationTime == null ? "" : ". It has deleted what ended until " + truncationTime);
+  }
+
+  private String getCompleteUntil() {
     return requireNonNull(Field.formatTime(status.getValue(Column.RESOLVED_TIME)));
   }
 

@@ -4,18 +4,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A search that has no answer. The message is for the client. */
 public final class SearchException extends RuntimeException {
-  /** Each stands for one HTTP status. */
+  /** Each has one HTTP status. */
   public enum Reason {
     /** The request is malformed, or the index cannot apply it. */
     INVALID_REQUEST,
     NOT_FOUND,
     TIMEOUT,
+    /** Like UNAVAILABLE, but the next events can end it. */
+    PENDING,
     UNAVAILABLE
   }
 
   private final Reason reason;
 
-  SearchException(Reason reason, String message, @Nullable Throwable cause) {
+  public SearchException(Reason reason, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.reason = reason;
   }

@@ -1,5 +1,6 @@
 package io.tierflow.history.search;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -36,15 +37,27 @@ public final class Searches {
   private final Duration timeout;
 
   private final int fewRowCount;
+  private final Consumer<IndexPosition> positionCheck;
 
   public Searches(Database database, Duration timeout) {
     this(database, timeout, FEW_ROW_COUNT);
   }
 
   Searches(Database database, Duration timeout, int fewRowCount) {
+    this(database, timeout, fewRowCount, _ -> {});
+  }
+
+  private Searches(
+      Database database, Duration timeout, int fewRowCount, Consumer<IndexPosition> positionCheck) {
+    this.positionCheck = positionCheck;
     this.database = database;
     this.timeout = timeout;
     this.fewRowCount = fewRowCount;
+  }
+
+  /** Returns searches that first pass their snapshot to {@code check}, which throws to refuse. */
+  public Searches withPositionCheck(Consumer<IndexPosition> check) {
+    return new Searches(database, timeout, fewRowCount, check);
   }
 
   /** POST /v2/ENTITIES/search. */
@@ -105,8 +118,8 @@ public final class Searches {
         String name = entity.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         throw new SearchException(
             Reason.NOT_FOUND,
-            "The index has no %s with the key %d. It is complete until %s"
-                .formatted(name, key, coverage.getCompleteUntil()),
+            "The index has no %s with the key %d. %s"
+                .formatted(name, key, coverage.describeOmissions()),
             null);
       }
       return Pages.describeItem(entity, rows.getFirst());
@@ -169,7 +182,9 @@ public final class Searches {
 
   private <T> T runInSnapshot(Query<T> query) {
     try (Session session = new Session(database.openReader(timeout))) {
-      return query.runQuery(session, new Coverage(session));
+      Coverage coverage = new Coverage(session);
+      positionCheck.accept(coverage.getPosition());
+      return query.runQuery(session, coverage);
     } catch (SQLException e) {
       throw database.isTimeout(e)
           ? new SearchException(

@@ -1,5 +1,8 @@
 package io.tierflow.history.store;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteJDBCLoader;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -25,6 +28,8 @@ import org.sqlite.SQLiteErrorCode;
  * See journal/history-store.md for the settings.
  */
 public final class SqliteDatabase implements Database {
+  private static final Logger LOG = LoggerFactory.getLogger(SqliteDatabase.class);
+
   static final int PAGE_BYTES = 4096;
   private static final int WRITER_CACHE_KIB = 64 << 10;
   private static final int LOG_BYTES = 128 << 20;
@@ -36,6 +41,8 @@ public final class SqliteDatabase implements Database {
   private static final int MAX_SYNC_BYTES = 4 << 20;
 
   private static final int FRAME_BYTES = PAGE_BYTES + 24;
+
+  static final String URL_PREFIX = "jdbc:sqlite:";
 
   private static final int LOCK_TIMEOUT_MILLIS = 60_000;
   private static final int INSTRUCTIONS_PER_TIMEOUT_CHECK = 10_000;
@@ -64,7 +71,19 @@ public final class SqliteDatabase implements Database {
     System.setProperty("org.sqlite.tmpdir", directory.toAbsolutePath().toString());
   }
 
-  public static boolean isDamage(IOException failure) {
+  /**
+   * The driver discards an interrupt while it loads its native library. So call this first on a
+   * thread that is stopped by one.
+   */
+  public static void loadLibrary() {
+    try {
+      SQLiteJDBCLoader.initialize();
+    } catch (Exception | LinkageError e) {
+      LOG.warn("SQLite cannot be loaded. Each connection tries again", e);
+    }
+  }
+
+  public static boolean isDamage(Exception failure) {
     return failure.getCause() instanceof SQLException cause
         && (cause.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
             || cause.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code);
@@ -131,7 +150,7 @@ public final class SqliteDatabase implements Database {
     config.setJournalSizeLimit(logBytes);
     config.setBusyTimeout(LOCK_TIMEOUT_MILLIS);
     config.setGetGeneratedKeys(false);
-    Connection connection = openConnection(config);
+    Connection connection = config.createConnection(URL_PREFIX + file.toUri());
     // The driver applies its options in no fixed order, and this one would fix the page size.
     try (var statement = connection.createStatement()) {
       statement.execute("PRAGMA journal_mode = WAL");
@@ -148,7 +167,7 @@ public final class SqliteDatabase implements Database {
     SQLiteConfig config = new SQLiteConfig();
     config.setReadOnly(true);
     config.setPragma(SQLiteConfig.Pragma.CASE_SENSITIVE_LIKE, "true");
-    Connection connection = openConnection(config);
+    Connection connection = new InterruptedConnection(file, config, timeout);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     // The write-ahead log grows for as long as a reader holds its snapshot.
     ProgressHandler.setHandler(
@@ -162,10 +181,6 @@ public final class SqliteDatabase implements Database {
         });
     connection.setAutoCommit(false);
     return connection;
-  }
-
-  private Connection openConnection(SQLiteConfig config) throws SQLException {
-    return config.createConnection("jdbc:sqlite:" + file.toUri());
   }
 
   /** The log restarts only while no search reads it, so overlapping searches would let it grow. */

@@ -1,5 +1,11 @@
 package io.tierflow.history.search;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tierflow.history.index.FullIndexSink;
+import io.tierflow.history.index.IndexFullException;
+import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.protocol.event.Instance;
+import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.history.index.IndexMerge;
@@ -84,6 +90,82 @@ class SqliteIndexTest extends IndexRecoveryContract {
 
     assertHasAllOpenItems(cluster);
     assertThat(listEndedRows()).containsAll(expectedRows);
+  }
+
+  /** The limit is exceeded by the peak of the running instances, and not at the end. */
+  @Test
+  void fullIndexResumesOnceInstancesHaveEnded() throws Exception {
+    List<ReadResponse> starts = List.of(createResponse(Instance.Action.STARTED, 1));
+    List<ReadResponse> ends = List.of(createResponse(Instance.Action.TERMINATED, 2));
+    RetentionLimits limits = new RetentionLimits(NO_LIMITS.duration(), 5000);
+    try (IndexSink sink = IndexSink.openSink(database, limits)) {
+      assertThatThrownBy(() -> sink.writeResponses(starts)).isInstanceOf(IndexFullException.class);
+    }
+
+    try (FullIndexSink sink = FullIndexSink.openSink(database, limits.maxBytes())) {
+      sink.writeResponses(starts);
+      assertThatThrownBy(() -> sink.writeResponses(ends))
+          .isInstanceOf(FullIndexSink.ResumableException.class);
+    }
+
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      assertThat(sink.getCursor().getCheckpoint()).isOne();
+      assertThat(queryNumber("SELECT used_bytes FROM history_status")).isZero();
+      sink.writeResponses(ends);
+    }
+    assertThat(queryNumber("SELECT count(end_time) FROM history_instance")).isEqualTo(100);
+  }
+
+  /** What a full index deletes ahead of its cursor does not disturb the events that it repeats. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void fullIndexKeepsEveryOpenItem(long seed) throws Exception {
+    FakeCluster cluster = new FakeCluster(seed, Level.VARIABLES);
+    cluster.runCheckpoints(6);
+    copyEvents(cluster, NO_LIMITS, new Random(seed));
+    cluster.runCheckpoints(6);
+    try (FullIndexSink sink = FullIndexSink.openSink(database, -1)) {
+      var stream = cluster.openStream(ReadRequest.newBuilder().setAfter(sink.getCursor()).build());
+      ReadResponse response;
+      do {
+        response = stream.createResponse();
+        sink.writeResponses(List.of(response));
+      } while (!response.getResolved().getCursor().equals(cluster.getLastCursor()));
+    }
+
+    copyEvents(cluster, NO_LIMITS, new Random(seed));
+
+    assertHasAllOpenItems(cluster);
+  }
+
+  private static ReadResponse createResponse(Instance.Action action, long checkpoint) {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    for (int key = 1; key <= 100; key++) {
+      response
+          .addEventsBuilder()
+          .setId("%d-%03d".formatted(checkpoint, key))
+          .setCheckpoint(checkpoint)
+          .setInstanceKey(key)
+          .setInstance(Instance.newBuilder().setAction(action));
+    }
+    response.getResolvedBuilder().setTimeMillis(1).getCursorBuilder().setCheckpoint(checkpoint);
+    return response.build();
+  }
+
+  /** Without the interrupt, its 300 rows have too few instructions for a check of the timeout. */
+  @Test
+  void costlyPatternEndsAtTheTimeout() throws Exception {
+    IndexSink.openSink(database, NO_LIMITS).close();
+    Sql query =
+        Sql.createSql(
+            "WITH RECURSIVE item(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM item WHERE n < 300) SELECT count(*) FROM item WHERE ? || n LIKE ?",
+            "0".repeat(8000),
+            "%" + "0".repeat(4000) + "x%");
+    try (Session session = new Session(database.openReader(Duration.ofMillis(1)))) {
+      assertThatThrownBy(() -> session.queryValues(query))
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(database.isTimeout(failure)).isTrue());
+    }
   }
 
   private Set<List<Object>> listEndedRows() throws SQLException {

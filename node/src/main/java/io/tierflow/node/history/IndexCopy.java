@@ -58,7 +58,7 @@ final class IndexCopy implements Runnable {
   private final SqliteDatabase local;
   private final SqliteDatabase copy;
   private final Metadata metadata;
-  private final IndexProgress progress = new IndexProgress(System.nanoTime());
+  private final IndexProgress progress = new IndexProgress(System.nanoTime(), "");
 
   IndexCopy(Source source, int sourceNodeId, Path file, Metadata metadata) {
     this.source = source;
@@ -101,7 +101,7 @@ final class IndexCopy implements Runnable {
   @Override
   public void run() {
     LOG.info("The history index is copied from node {}", sourceNodeId);
-    progress.recordFailure("It is copied from node " + sourceNodeId);
+    progress.recordRefusal(System.nanoTime(), "It is copied from node " + sourceNodeId);
     try {
       retryUntilSuccess(this::copyFile);
       retryUntilSuccess(this::finishCopy);
@@ -119,7 +119,7 @@ final class IndexCopy implements Runnable {
         return;
       } catch (IOException | SQLException | RuntimeException | LinkageError e) {
         String cause = "Its copy from node %d has failed: %s".formatted(sourceNodeId, e);
-        progress.recordFailure(cause);
+        progress.recordCause(cause);
         if (!cause.equals(lastCause)) {
           LOG.info("The history index retries. {}", cause);
         }

@@ -2,36 +2,37 @@ package io.tierflow.node.history;
 
 import java.time.Duration;
 
-/** Tells the operator of an index that has stopped advancing. Thread-safe. */
+/** Tells the operator of an index that refuses searches, and why. Thread-safe. */
 final class IndexProgress {
-  /** The cursor advances every 5 s, and an outage of the partitions has its own report. */
-  private static final Duration MAX_STALL = Duration.ofMinutes(2);
+  /** A start or a failover causes shorter refusals. */
+  private static final Duration MAX_STALL = Duration.ofSeconds(20);
 
-  private static final String BACKLOG =
-      "It is reading a backlog. If that lasts, lower the history level, search in PostgreSQL, or turn the index off with 'tierflow history set --index-max-bytes 0'";
+  private long answerNanos;
+  private String refusal = "";
+  private String cause;
 
-  private long advanceNanos;
-  private String cause = BACKLOG;
-
-  IndexProgress(long nowNanos) {
-    advanceNanos = nowNanos;
+  /** {@code cause} is what stops the writer, or the advice if nothing is known to. */
+  IndexProgress(long nowNanos, String cause) {
+    this.answerNanos = nowNanos;
+    this.cause = cause;
   }
 
-  synchronized void recordAdvance(long nowNanos) {
-    advanceNanos = nowNanos;
-    cause = BACKLOG;
+  /** {@code message} is "" if a search would be answered. */
+  synchronized void recordRefusal(long nowNanos, String message) {
+    refusal = message;
+    answerNanos = message.isEmpty() ? nowNanos : answerNanos;
   }
 
-  synchronized void recordFailure(String message) {
+  synchronized void recordCause(String message) {
     cause = message;
   }
 
-  /** Returns "" while the index advances. */
+  /** Returns "" unless the refusals last. */
   synchronized String describeStall(long nowNanos) {
-    Duration stall = Duration.ofNanos(nowNanos - advanceNanos);
-    return stall.compareTo(MAX_STALL) < 0
+    Duration stall = Duration.ofNanos(nowNanos - answerNanos);
+    return refusal.isEmpty() || stall.compareTo(MAX_STALL) < 0
         ? ""
-        : "The index of the searches has not advanced for %d minutes. %s"
-            .formatted(stall.toMinutes(), cause);
+        : "The index has refused searches for %d s (%s). %s"
+            .formatted(stall.toSeconds(), refusal, cause);
   }
 }

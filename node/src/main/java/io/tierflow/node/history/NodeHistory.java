@@ -1,5 +1,8 @@
 package io.tierflow.node.history;
 
+import io.tierflow.protocol.event.Level;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -55,6 +58,12 @@ public final class NodeHistory {
   /** The index leaves the rest of the disk to the state, whatever its limit. */
   private static final int MAX_DISK_SHARE_DIVISOR = 4;
 
+  private static final String PAUSE_CAUSE =
+      "It pauses, because its disk has less than half of min-free-disk free";
+
+  private static final String EXPORT_ADVICE =
+      "Check the search-database, and that its 'tierflow export' runs";
+
   private static final long CHUNK_TIMEOUT_MILLIS = 20_000;
 
   /**
@@ -64,6 +73,18 @@ public final class NodeHistory {
    */
   private record Assignment(
       Path file, RetentionLimits limits, boolean isPaused, OptionalInt sourceNodeId) {}
+
+  private record ObservedIndex(IndexSearches searches, IndexProgress progress) {
+    /** Blocks. */
+    void probeIndex() {
+      String refusal = searches.findRefusal();
+      progress.recordRefusal(System.nanoTime(), refusal);
+    }
+
+    String describeStall() {
+      return progress.describeStall(System.nanoTime());
+    }
+  }
 
   private final int nodeId;
   private final EventLoop loop;
@@ -88,14 +109,21 @@ public final class NodeHistory {
           new ArrayBlockingQueue<>(MAX_QUEUED_SEARCHES),
           Thread.ofPlatform().name("index-search-", 0).daemon().factory());
 
+  private final CurrentWriter currentWriter = new CurrentWriter();
+  private final AtomicBoolean isProbing = new AtomicBoolean();
   private @Nullable Assignment assignment;
 
   /** The file that this node has as a former index node, until the present one has copied it. */
   private @Nullable Path formerFile;
 
   private Future<?> writing = CompletableFuture.completedFuture(null);
-  private volatile @Nullable IndexSearches searches;
   private volatile Supplier<String> stallSource = () -> "";
+  private final IndexFreshness freshness = new IndexFreshness(System::nanoTime);
+  private volatile @Nullable ObservedIndex embeddedIndex;
+  private volatile @Nullable ObservedIndex externalIndex;
+
+  /** Only the index's node reports on the database of an export, which every node searches. */
+  private volatile boolean observesExternalIndex;
 
   /** Call it before {@code core} starts. */
   public NodeHistory(
@@ -110,17 +138,55 @@ public final class NodeHistory {
     this.service = new EventsService(source);
     SqliteDatabase.setLibraryDirectory(dataDirectory);
     core.addMetadataListener(this::onMetadata);
-    core.setIndexStallSource(() -> stallSource.get());
+    core.setIndexStallSource(this::describeStall);
     searchCalls = core.getGateway().getSearchCalls();
     searchCalls.setIndex(this::submitQuery);
   }
 
   /** Call it before the node starts. Another process writes {@code database}. */
   public void searchOnDatabase(Database database) {
-    IndexSearches external =
-        new IndexSearches(
-            new Searches(database, SEARCH_TIMEOUT), (_, callback) -> callback.run(), searchPool);
+    IndexSearches external = createSearches(database, new IndexSearches.Writer() {});
+    externalIndex = new ObservedIndex(external, new IndexProgress(System.nanoTime(), EXPORT_ADVICE));
     searchCalls.setExternalIndex(external::submitQuery);
+  }
+
+  private IndexSearches createSearches(Database database, IndexSearches.Writer writer) {
+    return new IndexSearches(
+        new Searches(database, SEARCH_TIMEOUT), freshness, writer, searchPool, SEARCH_TIMEOUT);
+  }
+
+  private String describeStall() {
+    ObservedIndex external = externalIndex;
+    String stall = external != null && observesExternalIndex ? external.describeStall() : "";
+    return stall.isEmpty() ? stallSource.get() : stall;
+  }
+
+  /** Runs once per checkpoint, on a search thread, because a database can hang. */
+  private void probeIndexes() {
+    ObservedIndex embedded = embeddedIndex;
+    ObservedIndex external = externalIndex;
+    try {
+      if (embedded != null) {
+        embedded.probeIndex();
+      }
+      if (external != null && observesExternalIndex) {
+        external.probeIndex();
+      }
+    } catch (RuntimeException | LinkageError e) {
+      LOG.error("The state of the history index cannot be read", e);
+    } finally {
+      isProbing.set(false);
+    }
+  }
+
+  private void scheduleProbe() {
+    if ((embeddedIndex != null || observesExternalIndex) && isProbing.compareAndSet(false, true)) {
+      try {
+        searchPool.execute(this::probeIndexes);
+      } catch (RejectedExecutionException e) {
+        isProbing.set(false);
+      }
+    }
   }
 
   public ServerServiceDefinition createService() {
@@ -133,8 +199,8 @@ public final class NodeHistory {
   }
 
   private @Nullable Searches findSearches() {
-    IndexSearches current = searches;
-    return current == null ? null : current.searches();
+    ObservedIndex current = embeddedIndex;
+    return current == null ? null : current.searches().searches();
   }
 
   /** Blocks for at most a few seconds. The loop must still be running. */
@@ -152,6 +218,17 @@ public final class NodeHistory {
     if (writers.isShutdown()) {
       return;
     }
+    boolean hasNewCheckpoint = metadata.getCheckpoint() != freshness.getCheckpoint();
+    freshness.onMetadata(metadata);
+    HistorySettings settings = metadata.getHistory().getSettings();
+    observesExternalIndex =
+        externalIndex != null
+            && settings.getIndexNodeId() == nodeId
+            && settings.getLevel() != Level.LEVEL_UNSPECIFIED
+            && !Restores.isPausing(metadata.getRestore());
+    if (hasNewCheckpoint) {
+      scheduleProbe();
+    }
     updateFormerFile(metadata);
     Assignment next = findAssignment(metadata);
     source.setDiskNearlyFull(
@@ -165,22 +242,27 @@ public final class NodeHistory {
     assignment = next;
     writing.cancel(true);
     stallSource = () -> "";
+    if (next != null) {
+      writers.execute(SqliteDatabase::loadLibrary);
+    }
     if (next == null || next.sourceNodeId().isPresent()) {
-      searches = null;
-      if (next != null && !next.isPaused()) {
+      embeddedIndex = null;
+      if (next != null && next.isPaused()) {
+        stallSource = () -> "The index refuses searches. " + PAUSE_CAUSE;
+      } else if (next != null) {
         startCopy(next.sourceNodeId().getAsInt(), metadata);
       }
       return;
     }
-    IndexWriter writer = new IndexWriter(source, next.file(), next.limits());
-    searches =
-        new IndexSearches(
-            new Searches(new SqliteDatabase(next.file()), SEARCH_TIMEOUT),
-            writer::refreshSlot,
-            searchPool);
+    IndexProgress progress = new IndexProgress(System.nanoTime(), PAUSE_CAUSE);
+    IndexWriter writer = new IndexWriter(source, next.file(), next.limits(), progress);
+    ObservedIndex index =
+        new ObservedIndex(createSearches(new SqliteDatabase(next.file()), currentWriter), progress);
+    embeddedIndex = index;
+    stallSource = index::describeStall;
+    currentWriter.writer = writer;
     if (!next.isPaused()) {
       writing = writers.submit(writer);
-      stallSource = writer::describeStall;
     }
   }
 
@@ -240,13 +322,13 @@ public final class NodeHistory {
   }
 
   private void submitQuery(SearchQuery query, Consumer<SearchAnswer> callback) {
-    IndexSearches current = searches;
+    ObservedIndex current = embeddedIndex;
     if (query.getKind() == SearchQuery.Kind.READ_FILE) {
       readFormerFile(query.getKey(), callback);
     } else if (current == null) {
       callback.accept(SearchCalls.NO_LOCAL_INDEX);
     } else {
-      current.submitQuery(query, callback);
+      current.searches().submitQuery(query, callback);
     }
   }
 
@@ -257,6 +339,21 @@ public final class NodeHistory {
       callback.accept(SearchCalls.NO_LOCAL_INDEX);
     } else {
       writers.execute(() -> callback.accept(IndexCopy.readChunk(file, offset)));
+    }
+  }
+
+  /** A waiting call outlasts a change of the settings, which replaces the writer. */
+  private static final class CurrentWriter implements IndexSearches.Writer {
+    volatile IndexSearches.Writer writer = new IndexSearches.Writer() {};
+
+    @Override
+    public void refreshSlot(int slot, Runnable callback) {
+      writer.refreshSlot(slot, callback);
+    }
+
+    @Override
+    public void reportDamage(long startNanos, Exception failure) {
+      writer.reportDamage(startNanos, failure);
     }
   }
 

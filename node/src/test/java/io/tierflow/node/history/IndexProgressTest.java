@@ -1,21 +1,24 @@
 package io.tierflow.node.history;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class IndexProgressTest {
   @Test
-  void reportsOnlyALastingStallWithItsLatestCause() {
-    IndexProgress progress = new IndexProgress(0);
-    progress.recordFailure("The index is full");
-    assertThat(progress.describeStall(MINUTES.toNanos(1))).isEmpty();
-    assertThat(progress.describeStall(MINUTES.toNanos(3))).contains("3 minutes", "is full");
+  void reportsOnlyLastingRefusalsWithTheirLatestCause() {
+    IndexProgress progress = new IndexProgress(0, "It pauses");
+    progress.recordRefusal(SECONDS.toNanos(5), "The index is full");
+    assertThat(progress.describeStall(SECONDS.toNanos(10))).isEmpty();
+    assertThat(progress.describeStall(SECONDS.toNanos(30))).contains("30 s", "is full", "pauses");
 
-    progress.recordAdvance(MINUTES.toNanos(3));
+    progress.recordRefusal(SECONDS.toNanos(30), "");
+    assertThat(progress.describeStall(SECONDS.toNanos(90))).isEmpty();
 
-    assertThat(progress.describeStall(MINUTES.toNanos(4))).isEmpty();
-    assertThat(progress.describeStall(MINUTES.toNanos(5))).contains("2 minutes", "backlog");
+    progress.recordCause("It reads a backlog");
+    progress.recordRefusal(SECONDS.toNanos(35), "The index is behind");
+    assertThat(progress.describeStall(SECONDS.toNanos(40))).isEmpty();
+    assertThat(progress.describeStall(SECONDS.toNanos(55))).contains("25 s", "behind", "backlog");
   }
 }

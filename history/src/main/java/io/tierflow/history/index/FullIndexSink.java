@@ -1,0 +1,124 @@
+package io.tierflow.history.index;
+
+import static io.tierflow.history.store.Column.INSTANCE_KEY;
+import static io.tierflow.history.store.Column.TRUNCATION_TIME;
+import static io.tierflow.history.store.Column.USED_BYTES;
+
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.Row;
+import io.tierflow.history.store.RowCache;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.Table;
+import io.tierflow.history.stream.EventSink;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Frees space in a full index. It reads ahead of the stored cursor, and only deletes the instances
+ * that end there, as the size limit would. The cursor stays, so its progress must not be
+ * acknowledged, and an {@link IndexSink} later applies all that it has skipped. See
+ * journal/full-index.md.
+ */
+public final class FullIndexSink implements EventSink {
+  /** Ends the sink: the index fits its limit again. */
+  public static final class ResumableException extends IOException {
+    private ResumableException() {
+      super("Enough instances have ended, and the index resumes");
+    }
+  }
+
+  /** Ends the sink: it cannot learn which instances have ended. No ended history is left. */
+  public static final class GapException extends IOException {
+    private GapException() {
+      super("The full index has missed events, and is loaded again");
+    }
+  }
+
+  private final Database database;
+  private final Session session;
+  private final Tables tables;
+  private final long maxBytes;
+  private Cursor cursor = Cursor.getDefaultInstance();
+
+  private FullIndexSink(Database database, long maxBytes) throws SQLException {
+    this.database = database;
+    this.session = new Session(database.openWriter());
+    this.tables = new Tables(session);
+    this.maxBytes = maxBytes;
+  }
+
+  /** Call it after an {@link IndexFullException}. The database must have no other writer. */
+  public static FullIndexSink openSink(Database database, long maxBytes) throws IOException {
+    try {
+      FullIndexSink sink = new FullIndexSink(database, maxBytes);
+      try {
+        sink.cursor = StoredCursor.readCursor(sink.tables);
+        return sink;
+      } catch (SQLException | RuntimeException e) {
+        sink.close();
+        throw e;
+      }
+    } catch (SQLException e) {
+      throw IndexSink.wrapFailure(e);
+    }
+  }
+
+  @Override
+  public Cursor getCursor() {
+    return cursor;
+  }
+
+  /** It resumes only at the end of the stream, because each resumption reads the backlog again. */
+  @Override
+  public void writeResponses(List<ReadResponse> responses) throws IOException {
+    if (responses.stream().anyMatch(ReadResponse::hasGap)) {
+      throw new GapException();
+    }
+    try {
+      deleteInstances(
+          responses.stream()
+              .flatMap(response -> response.getEventsList().stream())
+              .filter(event -> event.hasInstance() && Projection.hasEnded(event.getInstance()))
+              .toList());
+      if (tables.getStatus().getNumber(USED_BYTES) <= maxBytes
+          && responses.stream().anyMatch(response -> response.getResolved().getTimeMillis() > 0)) {
+        throw new ResumableException();
+      }
+    } catch (SQLException e) {
+      throw IndexSink.wrapFailure(e);
+    }
+  }
+
+  private void deleteInstances(List<Event> ends) throws SQLException {
+    if (ends.isEmpty()) {
+      return;
+    }
+    long endMillis = ends.stream().mapToLong(Event::getTimeMillis).max().orElseThrow();
+    Row status = tables.getStatus();
+    if (!(status.getValue(TRUNCATION_TIME) instanceof Long time) || time < endMillis) {
+      status.setNumber(TRUNCATION_TIME, endMillis);
+    }
+    for (List<Long> keys : RowCache.splitKeys(ends.stream().map(Event::getInstanceKey).toList())) {
+      tables.deleteRows(
+          Table.INSTANCE,
+          Sql.formatSql("%s IN %s", INSTANCE_KEY, Sql.createList(keys)),
+          INSTANCE_KEY);
+    }
+    session.commitTransaction();
+    database.limitLog(session);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      session.close();
+    } catch (SQLException e) {
+      throw IndexSink.wrapFailure(e);
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package io.tierflow.history.search;
+
+import io.tierflow.protocol.event.Cursor;
+
+/**
+ * How far the snapshot of a search has got. It has every event up to {@code cursor}, and every one
+ * before {@code completeMillis}.
+ */
+public record IndexPosition(Cursor cursor, long completeMillis) {}

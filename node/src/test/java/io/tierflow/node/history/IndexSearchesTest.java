@@ -1,0 +1,225 @@
+package io.tierflow.node.history;
+
+import static io.tierflow.protocol.schema.SearchAnswer.Status.NOT_FOUND;
+import static io.tierflow.protocol.schema.SearchAnswer.Status.OK;
+import static io.tierflow.protocol.schema.SearchAnswer.Status.UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.history.search.Searches;
+import io.tierflow.history.store.SqliteDatabase;
+import io.tierflow.protocol.Lineage;
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Instance;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.SearchAnswer;
+import io.tierflow.protocol.schema.SearchQuery;
+import io.tierflow.protocol.schema.SearchQuery.Kind;
+import io.tierflow.protocol.schema.Timeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The index answers only what it knows. */
+class IndexSearchesTest {
+  private static final long KEY = 77;
+  private static final long CHECKPOINT_MILLIS = 5_000;
+
+  /** A call has no time to wait for the index, unless the machine is slow. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Metadata.Builder metadata =
+      Metadata.newBuilder()
+          .setClusterId(1)
+          .setCheckpoint(10)
+          .setCheckpointTimeMillis(1_000_000)
+          .addTimelines(Timeline.newBuilder().setId(5));
+
+  private final List<Exception> damages = new ArrayList<>();
+  private volatile long elapsedMillis;
+  private final IndexFreshness freshness =
+      new IndexFreshness(() -> MILLISECONDS.toNanos(elapsedMillis));
+
+  private Consumer<Runnable> refresher = _ -> {};
+  private int eventCount;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void writeRunningInstance() throws IOException {
+    freshness.onMetadata(metadata.build());
+    writeEvents(Instance.Action.STARTED);
+  }
+
+  @Test
+  void refusesSearchesWhileTheIndexIsBehind() throws Exception {
+    raiseCheckpoints(4);
+    assertThat(searchInstances()).isEqualTo(OK);
+
+    raiseCheckpoints(2);
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+    assertThat(createSearches(LONG_TIMEOUT).findRefusal()).contains("is behind");
+
+    writeEvents();
+    assertThat(searchInstances()).isEqualTo(OK);
+  }
+
+  @Test
+  void answersWithoutAControlLeaderOnlyWhileTheStreamAdvances() throws Exception {
+    elapsedMillis += 60_000;
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+
+    writeEventsAt(metadata.getCheckpointTimeMillis() + 59_000);
+    assertThat(searchInstances()).isEqualTo(OK);
+  }
+
+  @Test
+  void countsTheTimeThatMetadataWasDelayed() throws Exception {
+    metadata.setCheckpoint(30).setCheckpointTimeMillis(1_100_000);
+    freshness.onMetadata(metadata.build());
+
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
+  void refusesTheIndexFromBeforeARestore() throws Exception {
+    metadata.getHistoryBuilder().setRestoreCheckpoint(10);
+    raiseCheckpoints(1);
+
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
+  void refusesTheIndexFromBeforeTheHistoryWasTurnedOn() throws Exception {
+    metadata.getHistoryBuilder().setRestartCheckpoint(10);
+    raiseCheckpoints(1);
+
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
+  void deniesAKeyOnlyWithAllEventsOfItsSlot() throws Exception {
+    assertThat(submitQuery(Kind.GET_ITEM, KEY + 1, SHORT_TIMEOUT).get(1, MINUTES).getStatus())
+        .isEqualTo(UNAVAILABLE);
+
+    refresher = Runnable::run;
+    assertThat(submitQuery(Kind.GET_ITEM, KEY + 1, LONG_TIMEOUT).get(1, MINUTES).getStatus())
+        .isEqualTo(NOT_FOUND);
+  }
+
+  @Test
+  void deniesAKeyOnceAnExportHasPassedTheCall() throws Exception {
+    var answer = submitQuery(Kind.GET_ENDED_ITEM, KEY + 1, LONG_TIMEOUT);
+    assertThat(answer).isNotDone();
+
+    raiseCheckpoints(1);
+    writeEvents();
+
+    assertThat(answer.get(1, MINUTES).getStatus()).isEqualTo(NOT_FOUND);
+  }
+
+  @Test
+  void waitsForAnEndThatTheEngineRecordsLater() throws Exception {
+    refresher = Runnable::run;
+    assertThat(submitQuery(Kind.GET_ENDED_ITEM, KEY, SHORT_TIMEOUT).get(1, MINUTES).getStatus())
+        .isEqualTo(UNAVAILABLE);
+    var answer = submitQuery(Kind.GET_ENDED_ITEM, KEY, LONG_TIMEOUT);
+
+    writeEvents(Instance.Action.TERMINATED);
+
+    assertThat(answer.get(1, MINUTES).getBody().toStringUtf8()).contains("TERMINATED");
+    raiseCheckpoints(100);
+    assertThat(submitQuery(Kind.GET_ENDED_ITEM, KEY, LONG_TIMEOUT).get(1, MINUTES).getStatus())
+        .isEqualTo(OK);
+  }
+
+  @Test
+  void reportsDamageThatOnlyASearchReads() throws Exception {
+    Files.writeString(getFile(), "not a database ".repeat(1_000));
+
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+    assertThat(damages).hasSize(1);
+  }
+
+  private void raiseCheckpoints(int count) {
+    for (int index = 0; index < count; index++) {
+      elapsedMillis += CHECKPOINT_MILLIS;
+      metadata
+          .setCheckpoint(metadata.getCheckpoint() + 1)
+          .setCheckpointTimeMillis(metadata.getCheckpointTimeMillis() + CHECKPOINT_MILLIS);
+      freshness.onMetadata(metadata.build());
+    }
+  }
+
+  private void writeEvents(Instance.Action... actions) throws IOException {
+    writeEventsAt(metadata.getCheckpointTimeMillis(), actions);
+  }
+
+  private void writeEventsAt(long timeMillis, Instance.Action... actions) throws IOException {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    for (Instance.Action action : actions) {
+      response.addEvents(
+          Event.newBuilder()
+              .setId("event-" + eventCount++)
+              .setInstanceKey(KEY)
+              .setTimeMillis(timeMillis)
+              .setCheckpoint(metadata.getCheckpoint())
+              .setInstance(Instance.newBuilder().setAction(action).setLevel(Level.INSTANCES)));
+    }
+    response
+        .getResolvedBuilder()
+        .setTimeMillis(timeMillis)
+        .setCursor(Lineage.createCursor(metadata, Lineage.getClosedCheckpoint(metadata)));
+    RetentionLimits limits = new RetentionLimits(Duration.ofDays(1), Long.MAX_VALUE);
+    try (IndexSink sink = IndexSink.openSink(new SqliteDatabase(getFile()), limits)) {
+      sink.writeResponses(List.of(response.build()));
+    }
+  }
+
+  private Path getFile() {
+    return directory.resolve("index.sqlite");
+  }
+
+  private SearchAnswer.Status searchInstances() throws Exception {
+    return submitQuery(Kind.SEARCH_ITEMS, 0, LONG_TIMEOUT).get(1, MINUTES).getStatus();
+  }
+
+  private CompletableFuture<SearchAnswer> submitQuery(Kind kind, long key, Duration timeout) {
+    CompletableFuture<SearchAnswer> answer = new CompletableFuture<>();
+    createSearches(timeout)
+        .submitQuery(SearchQuery.newBuilder().setKind(kind).setKey(key).build(), answer::complete);
+    return answer;
+  }
+
+  private IndexSearches createSearches(Duration timeout) {
+    IndexSearches.Writer writer =
+        new IndexSearches.Writer() {
+          @Override
+          public void refreshSlot(int slot, Runnable callback) {
+            refresher.accept(callback);
+          }
+
+          @Override
+          public void reportDamage(long startNanos, Exception failure) {
+            damages.add(failure);
+          }
+        };
+    Searches searches = new Searches(new SqliteDatabase(getFile()), LONG_TIMEOUT);
+    return new IndexSearches(searches, freshness, writer, Runnable::run, timeout);
+  }
+}
