@@ -1,6 +1,5 @@
 package io.tierflow.cli;
 
-import org.jspecify.annotations.Nullable;
 import static io.tierflow.cli.ClientOptions.INSTANCE_KEY;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -96,7 +96,8 @@ final class InstanceHistoryCommand implements Callable<Integer> {
     JsonNode page = null;
     do {
       page =
-          searchPage(methodName, sortField, page == null ? null : page.at("/page/endCursor").asText());
+          searchPage(
+              methodName, sortField, page == null ? null : page.at("/page/endCursor").asText());
       page.path("items").forEach(items::add);
     } while (page.path("items").size() == PAGE_SIZE);
     return items;

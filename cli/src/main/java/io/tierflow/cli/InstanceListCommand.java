@@ -1,12 +1,12 @@
 package io.tierflow.cli;
 
-import java.util.List;
-import java.util.ArrayList;
 import static io.tierflow.cli.ClientOptions.INSTANCE_KEY;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

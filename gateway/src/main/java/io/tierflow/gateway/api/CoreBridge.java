@@ -2,7 +2,6 @@ package io.tierflow.gateway.api;
 
 import io.netty.channel.EventLoopGroup;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
 import java.util.ArrayList;

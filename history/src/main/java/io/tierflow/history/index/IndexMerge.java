@@ -11,7 +11,7 @@ import static io.tierflow.history.store.Column.ROOT_INSTANCE_KEY;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Row;
 import io.tierflow.history.store.RowCache;
-import io.tierflow.history.store.RowCache.RowId;
+import io.tierflow.history.store.RowChecksums;
 import io.tierflow.history.store.Schema;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
@@ -45,6 +45,7 @@ public final class IndexMerge {
   public static Position readPosition(Database database) throws SQLException {
     try (Session session = new Session(database.openWriter())) {
       Schema.createTable(database, session, Table.STATUS);
+      RowChecksums.prepareTables(session, 0);
       Row status = new Tables(session).getStatus();
       return new Position(
           StoredCursor.readPosition(status).build(), status.getNumber(IS_RESYNCHRONIZING) == 0);
@@ -56,15 +57,18 @@ public final class IndexMerge {
       throws SQLException, InterruptedException {
     try (Session input = new Session(source.openWriter());
         Session output = new Session(target.openWriter())) {
+      RowChecksums.prepareTables(input, 0);
+      RowChecksums.prepareTables(output, 0);
       IndexMerge merge = new IndexMerge(output, maxCheckpoint);
       for (Row definition : input.queryRows(Table.DEFINITION, Sql.createSql(""))) {
-        merge.rows.getOrCreateRow(Table.DEFINITION, getId(definition)).copyValues(definition);
+        merge.rows.getOrCreateRow(Table.DEFINITION, definition.getId()).copyValues(definition);
       }
       // The instances come first, because the other rows need theirs.
       for (Table table : Table.findTablesWith(ROOT_INSTANCE_KEY).reversed()) {
-        for (List<Row> chunk = readChunk(input, table, Tables.createId(Long.MIN_VALUE));
+        for (List<Row> chunk =
+                input.queryRowsAfter(table, Tables.createId(Long.MIN_VALUE), ROWS_PER_TRANSACTION);
             !chunk.isEmpty();
-            chunk = readChunk(input, table, getId(chunk.getLast()))) {
+            chunk = input.queryRowsAfter(table, chunk.getLast().getId(), ROWS_PER_TRANSACTION)) {
           if (Thread.interrupted()) {
             throw new InterruptedException();
           }
@@ -76,19 +80,9 @@ public final class IndexMerge {
     }
   }
 
-  private static List<Row> readChunk(Session input, Table table, RowId after) throws SQLException {
-    String key = table.getOwnerColumn() + ", " + table.getKeyColumns().getLast();
-    return input.queryRows(
-        table,
-        Sql.createSql(
-            "WHERE (%s) > (?, ?) ORDER BY %s LIMIT %d".formatted(key, key, ROWS_PER_TRANSACTION),
-            after.ownerKey(),
-            after.key()));
-  }
-
   private void mergeChunk(Table table, List<Row> chunk) throws SQLException {
     rows.loadOwners(Table.INSTANCE, chunk.stream().map(Row::getOwnerKey).distinct().toList());
-    rows.loadRows(table, chunk.stream().map(IndexMerge::getId).toList());
+    rows.loadRows(table, chunk.stream().map(Row::getId).toList());
     for (Row row : chunk) {
       if (row.getNumber(CHECKPOINT) <= maxCheckpoint
           && (table == Table.INSTANCE || tables.findInstance(row.getOwnerKey()) != null)) {
@@ -99,7 +93,7 @@ public final class IndexMerge {
   }
 
   private void mergeRow(Table table, Row row) throws SQLException {
-    Row present = rows.findRow(table, getId(row));
+    Row present = rows.findRow(table, row.getId());
     if (table.getColumns().contains(ACTIVATION_TIME) && present != null) {
       copyActivationTime(row, present);
       copyActivationTime(present, row);
@@ -116,7 +110,7 @@ public final class IndexMerge {
       row.setNumber(INCIDENT_COUNT, present == null ? 0 : present.getNumber(INCIDENT_COUNT));
       TokenSets.clearTokens(row);
     }
-    rows.getOrCreateRow(table, getId(row)).copyValues(row);
+    rows.getOrCreateRow(table, row.getId()).copyValues(row);
   }
 
   /** Returns whether the target's next events, or the repair of its gap, will correct the row. */
@@ -137,9 +131,5 @@ public final class IndexMerge {
 
   private static boolean isOpen(Row row) {
     return row.getTable().getColumns().contains(END_TIME) && row.getValue(END_TIME) == null;
-  }
-
-  private static RowId getId(Row row) {
-    return new RowId(row.getOwnerKey(), row.getKey());
   }
 }

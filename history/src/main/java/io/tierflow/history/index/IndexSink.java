@@ -7,6 +7,7 @@ import static io.tierflow.history.store.Column.WRITER_EPOCH;
 
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Row;
+import io.tierflow.history.store.RowChecksums;
 import io.tierflow.history.store.Schema;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
@@ -32,6 +33,7 @@ public final class IndexSink implements EventSink {
   private final Tables tables;
   private final Gaps gaps;
   private final SlotPositions positions = new SlotPositions();
+  private final RowChecksums checksums = new RowChecksums();
   private long writerEpoch;
   private boolean mayLackSearchIndexes;
 
@@ -84,6 +86,7 @@ public final class IndexSink implements EventSink {
               .formatted(version, Schema.VERSION));
     }
     Schema.createAddedTables(database, session);
+    RowChecksums.prepareTables(session, version == 0 ? 0 : 1);
     writerEpoch = tables.getStatus().getNumber(WRITER_EPOCH);
     positions.loadPositions(session);
     commitTransaction();
@@ -119,6 +122,7 @@ public final class IndexSink implements EventSink {
       Row status = tables.getStatus();
       boolean isLoaded =
           status.getNumber(IS_RESYNCHRONIZING) == 0 && status.getValue(RESOLVED_TIME) != null;
+      checksums.scrubRows(session);
       commitTransaction();
       applyRetention();
       if (isLoaded && mayLackSearchIndexes) {

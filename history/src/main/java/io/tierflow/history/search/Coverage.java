@@ -1,12 +1,12 @@
 package io.tierflow.history.search;
 
-import io.tierflow.history.index.StoredCursor;
 import static io.tierflow.history.store.Sql.formatSql;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.history.index.StoredCursor;
 import io.tierflow.history.search.SearchException.Reason;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Row;

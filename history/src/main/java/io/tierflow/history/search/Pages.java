@@ -59,6 +59,7 @@ final class Pages {
   ObjectNode readPage(Planner planner, Filter filter, long totalCount) throws SQLException {
     List<List<@Nullable Object>> rows =
         totalCount > offset ? readRows(planner, filter, totalCount) : List.of();
+    ItemChecks.verifyItems(planner.session(), entity, rows);
     rows = isReversed ? rows.reversed() : rows;
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
     ArrayNode items = answer.putArray("items");

@@ -1,6 +1,5 @@
 package io.tierflow.history.search;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +122,7 @@ public final class Searches {
                 .formatted(name, key, coverage.describeOmissions()),
             null);
       }
+      ItemChecks.verifyItems(session, entity, rows);
       return Pages.describeItem(entity, rows.getFirst());
     });
   }

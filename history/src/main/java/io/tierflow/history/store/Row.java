@@ -52,6 +52,10 @@ public final class Row {
     return getNumber(table.getKeyColumns().getLast());
   }
 
+  public RowCache.RowId getId() {
+    return new RowCache.RowId(getOwnerKey(), getKey());
+  }
+
   public @Nullable Object getValue(Column column) {
     return values.get(table.getColumnIndex(column));
   }

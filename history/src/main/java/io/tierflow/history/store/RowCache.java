@@ -134,7 +134,7 @@ public final class RowCache {
   }
 
   public void deleteRow(Row row) throws SQLException {
-    getEntry(row.getTable(), new RowId(row.getOwnerKey(), row.getKey())).current = null;
+    getEntry(row.getTable(), row.getId()).current = null;
   }
 
   /** Returns the stored rows of {@code table} that are deleted or have another {@code column}. */
@@ -159,7 +159,7 @@ public final class RowCache {
     if (owners == null) {
       return;
     }
-    RowWriter writer = new RowWriter(table);
+    RowWriter writer = new RowWriter(table, session.hasChecksums(table));
     // Sorted, so that consecutive statements touch adjacent pages.
     for (long ownerKey : owners.keySet().stream().mapToLong(key -> key).sorted().toArray()) {
       for (Entry entry : requireNonNull(owners.get(ownerKey)).entries.values()) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConnection;
 
 /** Runs statements on one connection. Values are Long, String or null. Not thread-safe. */
 public final class Session implements AutoCloseable {
@@ -35,7 +36,9 @@ public final class Session implements AutoCloseable {
               switch (results.getObject(index + 1)) {
                 case null -> null;
                 case Number number -> number.longValue();
-                case Object text -> StoredText.unescapeText((String) text);
+                case String text -> StoredText.unescapeText(text);
+                // No column holds bytes, unless a record's header has been altered.
+                default -> throw RowChecksums.createDamage("a table");
               };
         }
         rows.add(Arrays.asList(values));
@@ -49,12 +52,44 @@ public final class Session implements AutoCloseable {
     return queryValues(query).getFirst().getFirst() instanceof Long number ? number : defaultValue;
   }
 
-  /** Returns the rows of {@code table} that {@code clauses}, which follow its name, select. */
+  /**
+   * Returns the rows of {@code table} that {@code clauses}, which follow its name, select. Fails if
+   * one of them has been altered.
+   */
   public List<Row> queryRows(Table table, Sql clauses) throws SQLException {
-    String columns = Schema.joinColumns(table.getColumns());
-    return queryValues(Sql.formatSql("SELECT %s FROM %s %s", columns, table, clauses)).stream()
-        .map(values -> new Row(table, values))
-        .toList();
+    int columnCount = table.getColumns().size();
+    String columns =
+        Schema.joinColumns(table.getColumns())
+            + (hasChecksums(table) ? ", " + RowChecksums.COLUMN : "");
+    List<Row> rows = new ArrayList<>();
+    for (List<@Nullable Object> values :
+        queryValues(Sql.formatSql("SELECT %s FROM %s %s", columns, table, clauses))) {
+      Row row = new Row(table, values.subList(0, columnCount));
+      if (values.size() > columnCount
+          && values.getLast() instanceof Long checksum
+          && checksum != RowChecksums.computeChecksum(row)) {
+        throw RowChecksums.createDamage(table.toString());
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  /** Returns the first {@code limit} rows whose primary key follows {@code after}. */
+  public List<Row> queryRowsAfter(Table table, RowCache.RowId after, int limit)
+      throws SQLException {
+    String key = table.getOwnerColumn() + ", " + table.getKeyColumns().getLast();
+    return queryRows(
+        table,
+        Sql.createSql(
+            "WHERE (%s) > (?, ?) ORDER BY %s LIMIT %d".formatted(key, key, limit),
+            after.ownerKey(),
+            after.key()));
+  }
+
+  /** PostgreSQL has checksums of pages. Version 0.4.0 inserts positions without naming columns. */
+  public boolean hasChecksums(Table table) {
+    return connection instanceof SQLiteConnection && table != Table.POSITION;
   }
 
   /** Returns the count of changed rows. */

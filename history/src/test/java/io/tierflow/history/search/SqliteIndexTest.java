@@ -1,15 +1,13 @@
 package io.tierflow.history.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tierflow.history.index.FullIndexSink;
 import io.tierflow.history.index.IndexFullException;
-import io.tierflow.history.index.RetentionLimits;
-import io.tierflow.protocol.event.Instance;
-import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tierflow.history.index.IndexMerge;
 import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
@@ -21,9 +19,11 @@ import io.tierflow.history.store.Table;
 import io.tierflow.history.testing.FakeCluster;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.event.Instance;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -35,6 +35,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqliteIndexTest extends IndexRecoveryContract {
@@ -165,6 +166,51 @@ class SqliteIndexTest extends IndexRecoveryContract {
       assertThatThrownBy(() -> session.queryValues(query))
           .isInstanceOfSatisfying(
               SQLException.class, failure -> assertThat(database.isTimeout(failure)).isTrue());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"business_id = 'altered'", "start_time = start_time + 1", "tags = x'00'"})
+  void alteredValueIsReportedAsDamage(String change) throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    executeUpdates("UPDATE history_instance SET " + change);
+
+    Searches searches = new Searches(database, Duration.ofMinutes(1));
+    assertThatThrownBy(() -> searches.searchItems(Entity.PROCESS_INSTANCE, new byte[0]))
+        .isInstanceOfSatisfying(
+            SearchException.class, e -> assertThat(SqliteDatabase.isDamage(e)).isTrue());
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      assertThatThrownBy(() -> sink.writeResponses(List.of()))
+          .isInstanceOfSatisfying(
+              IOException.class, e -> assertThat(SqliteDatabase.isDamage(e)).isTrue());
+    }
+  }
+
+  /** Like 0.4.0 after each rollback, it raises the epoch and ignores the checksums. */
+  @Test
+  void changesOfAnOlderWriterAreNoDamage() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    for (int round = 0; round < 3; round++) {
+      cluster.runCheckpoints(4);
+      copyEvents(cluster, NO_LIMITS, new Random(1));
+      executeUpdates(
+          "UPDATE history_status SET writer_epoch = writer_epoch + 1, used_bytes = used_bytes + 1",
+          "UPDATE history_instance SET checkpoint = checkpoint + 1");
+    }
+
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+
+    assertHasAllEvents(cluster);
+  }
+
+  private void executeUpdates(String... updates) throws SQLException {
+    try (Session session = new Session(database.openWriter())) {
+      for (String update : updates) {
+        session.executeUpdate(Sql.createSql(update));
+      }
+      session.commitTransaction();
     }
   }
 

@@ -3,8 +3,10 @@ package io.tierflow.integration.history;
 import static io.tierflow.integration.support.ClusterTest.parseJson;
 import static io.tierflow.integration.support.ClusterTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.camunda.client.CamundaClient;
+import io.camunda.client.api.command.ProblemException;
 import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
@@ -16,6 +18,8 @@ import io.tierflow.integration.support.TestCluster;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.event.ReadRequest;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +103,49 @@ class IndexRecoveryTest {
       waitForIndex(cluster);
       waitUntil(() -> assertThat(formerFile).doesNotExist());
       assertServesEveryConsumer(cluster);
+    }
+  }
+
+  @Test
+  void endedInstanceIsUnavailableWhileTheIndexIsDown() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS);
+        CamundaClient client = cluster.openClient(0)) {
+      runCommand(cluster, "history", "set", "--index-node=2");
+      deployProcess(client);
+      replaceInstances(client);
+      String endedKey = runningKeys.getFirst();
+      replaceInstances(client);
+      waitForIndex(cluster);
+      assertThat(runCommand(cluster, "instance", "get", endedKey)).contains("TERMINATED");
+
+      cluster.faults.killNodes(List.of(2));
+
+      waitUntil(() ->
+          assertThatThrownBy(client.newProcessInstanceGetRequest(Long.parseLong(endedKey))::execute)
+              .isInstanceOfSatisfying(
+                  ProblemException.class, e -> assertThat(e.code()).isEqualTo(503))
+              .hasMessageContaining("The index does not answer"));
+    }
+  }
+
+  /** The database never answers, so a search that reached it would get 503. */
+  @Test
+  void externalIndexIsRefusedWithoutALevel() throws Exception {
+    try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        TestCluster cluster =
+            new TestCluster(
+                directory,
+                1,
+                Map.of(
+                    "warm-up",
+                    "0s",
+                    "search-database",
+                    "postgresql://127.0.0.1:%d/none?user=none"
+                        .formatted(silentServer.getLocalPort())))) {
+      runCommand(cluster, "history", "set", "--level=off");
+
+      waitUntil(() ->
+          assertThat(tryCommand(cluster, "instance", "list").errorOutput()).contains("is off"));
     }
   }
 

@@ -15,9 +15,9 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Decides whether an index may answer for this cluster. An index lacks only events that followed the
- * start of the checkpoint after its cursor, so its lag needs no comparison of two nodes' clocks. See
- * journal/index-freshness.md. Thread-safe.
+ * Decides whether an index may answer for this cluster. An index lacks only events that followed
+ * the start of the checkpoint after its cursor, so its lag needs no comparison of two nodes'
+ * clocks. See journal/index-freshness.md. Thread-safe.
  */
 final class IndexFreshness {
   /** The documented bound is 30 s. The rest covers the delivery of the metadata and the answer. */

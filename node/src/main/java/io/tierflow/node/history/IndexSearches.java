@@ -1,22 +1,23 @@
 package io.tierflow.node.history;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.tierflow.history.search.IndexPosition;
-import io.tierflow.history.search.SearchException.Reason;
-import io.tierflow.history.store.SqliteDatabase;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.event.SearchCalls;
 import io.tierflow.history.search.Entity;
+import io.tierflow.history.search.IndexPosition;
 import io.tierflow.history.search.SearchException;
+import io.tierflow.history.search.SearchException.Reason;
 import io.tierflow.history.search.Searches;
+import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.SearchAnswer;
 import io.tierflow.protocol.schema.SearchAnswer.Status;
 import io.tierflow.protocol.schema.SearchQuery;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;

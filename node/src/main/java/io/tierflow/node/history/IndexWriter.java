@@ -2,9 +2,6 @@ package io.tierflow.node.history;
 
 import io.tierflow.history.index.FullIndexSink;
 import io.tierflow.history.index.IndexFullException;
-import io.tierflow.protocol.event.Cursor;
-import io.tierflow.protocol.event.ReadResponse;
-import java.util.List;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.SqliteDatabase;
@@ -13,11 +10,14 @@ import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.stream.EventSource;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.event.AcknowledgeRequest;
+import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,9 +54,6 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
   private volatile LocalEventSource.@Nullable LocalStream stream;
   private long nextAcknowledgementNanos = System.nanoTime();
   private volatile @Nullable Damage damage;
-
-  /** A read that began before this time has read a file that is gone. */
-  private long replacementNanos = System.nanoTime();
 
   /** Whether the sink is a {@link FullIndexSink}, whose events must stay in the cluster. */
   private boolean isFull;
@@ -105,13 +102,6 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
     damage = new Damage(startNanos, failure);
   }
 
-  private void requireNoDamage() throws IOException {
-    Damage reported = damage;
-    if (reported != null && reported.readStartNanos() - replacementNanos > 0) {
-      throw new IOException("A search has found the index damaged", reported.failure().getCause());
-    }
-  }
-
   @Override
   public EventStream openStream(ReadRequest request) {
     LocalEventSource.LocalStream opened = source.openStream(request);
@@ -138,7 +128,6 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
     @Override
     public EventSink openSink() throws IOException {
       Files.createDirectories(file.getParent());
-      requireNoDamage();
       isFull = false;
       try {
         return new CheckedSink(IndexSink.openSink(database, limits));
@@ -158,10 +147,8 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
               "The history index is damaged, and is loaded again: {}",
               database.moveAside(),
               failure);
-          replacementNanos = System.nanoTime();
         } else if (failure instanceof FullIndexSink.GapException) {
           database.deleteFiles();
-          replacementNanos = System.nanoTime();
         }
       } catch (IOException e) {
         LOG.error("The history index {} cannot be replaced", file, e);
@@ -172,6 +159,9 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
   /** Fails once a search has found damage in pages that the writer does not read. */
   private final class CheckedSink implements EventSink {
     private final IndexSink sink;
+
+    /** An earlier read may have seen a former file, or checksums that the opening has discarded. */
+    private final long openNanos = System.nanoTime();
 
     CheckedSink(IndexSink sink) {
       this.sink = sink;
@@ -194,7 +184,11 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
 
     @Override
     public void writeResponses(List<ReadResponse> responses) throws IOException {
-      requireNoDamage();
+      Damage reported = damage;
+      if (reported != null && reported.readStartNanos() - openNanos > 0) {
+        throw new IOException(
+            "A search has found the index damaged", reported.failure().getCause());
+      }
       sink.writeResponses(responses);
     }
 

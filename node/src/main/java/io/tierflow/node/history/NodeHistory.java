@@ -1,8 +1,5 @@
 package io.tierflow.node.history;
 
-import io.tierflow.protocol.event.Level;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -16,6 +13,7 @@ import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Restores;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.HistoryOperation;
@@ -36,7 +34,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +146,8 @@ public final class NodeHistory {
   /** Call it before the node starts. Another process writes {@code database}. */
   public void searchOnDatabase(Database database) {
     IndexSearches external = createSearches(database, new IndexSearches.Writer() {});
-    externalIndex = new ObservedIndex(external, new IndexProgress(System.nanoTime(), EXPORT_ADVICE));
+    externalIndex =
+        new ObservedIndex(external, new IndexProgress(System.nanoTime(), EXPORT_ADVICE));
     searchCalls.setExternalIndex(external::submitQuery);
   }
 
