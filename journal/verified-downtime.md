@@ -37,6 +37,20 @@ A majority's kernels, or an operator, must vouch for the clocks.
 - A confirmation belongs to a setting of the clock in one process. It is not stored, so a wait that is interrupted verifies nothing.
 - The synchronized case was not run against a real time service. It is tested with a constructed kernel state and in the simulator; the real call is tested for its layout.
 
+## A stored time that was wrong
+
+After such a reboot, and in a restore, the clocks show the downtime plus any lag of the stored time. The first rule subtracted each positive offset, and counted nothing after an unconfirmed time. Both [omitted real downtime](bugs/restore-omits-downtime.md).
+
+| Option | Verdict |
+| --- | --- |
+| Count the whole difference | Clocks that went back by 50 s and returned at the reboot would end timers and TTLs 50 s early. That is a loss, which is worse than the omission |
+| Take a step back as right once it has lasted 10 minutes | The same loss for any longer error, and a threshold without evidence |
+| **Store what the leader knows: the size of a suspected lag, and whether verified clocks have shown the time since its step back** | Chosen. `StoredTimeLag` applies both for reboots and restores |
+
+For a time without agreement, I first meant to store the distance to the latest clock. One clock that is a year ahead would then refute a real lag of a minute. The uptimes measure that lag exactly.
+
+A standby has a further input: a sealed header was written between its promotion's start and its finish. [A time outside that](bugs/switch-counts-clock-error-as-downtime.md) shows that the clocks differ.
+
 ## Dates
 
 With the measurement alone, durations were right, but the calendar followed the clocks at once, and fired date timers. A restart bypasses the 10 minutes for which
@@ -60,6 +74,8 @@ They end no timer and no TTL, so in runs with that fault the invariant checks on
 
 - Kernels or an operator that vouch for wrong clocks after a reboot of all machines: the two histories above again have equal inputs.
 - A forward jump of both clocks of a partition's only voter has the readings of a pause of that length.
+- A step back that nothing has verified, and then a reboot of all or a restore: the correction of clocks that were ahead by X with a downtime D has the readings of an error of -X with a downtime D - X.
+- Clocks that were all behind before a reboot of all, a restore or a failover, and that nothing had contradicted.
 - A step that lasts has the readings of a correction of clocks that were behind, which dates must follow.
 
 ## Cost

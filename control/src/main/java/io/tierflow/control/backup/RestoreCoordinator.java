@@ -139,12 +139,12 @@ public final class RestoreCoordinator {
           "the primary would stop until the standby has caught up (%s); wait for that, or add --primary-stopped if it is down"
               .formatted(describeProgress()));
     }
-    state
-        .editHeader()
-        .getRestoreBuilder()
-        .getStandbyBuilder()
-        .setPromotion(promotion)
-        .clearRefusal();
+    Standby.Builder promoted = state.editHeader().getRestoreBuilder().getStandbyBuilder();
+    if (standby.getPromotion() == Standby.Promotion.NONE
+        && state.getHeader().getFeatureLevel() >= 5) {
+      promoted.setPromotionMillis(context.getWallClockMillis());
+    }
+    promoted.setPromotion(promotion).clearRefusal();
   }
 
   /** A repeat has no effect. */

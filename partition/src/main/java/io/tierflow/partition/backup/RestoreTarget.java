@@ -112,7 +112,7 @@ public final class RestoreTarget {
           .forEach(slots ->
               Arrays.fill(headerBySlot, slots.getStart(), slots.getEnd(), origin.getHeader()));
     }
-    state.clock.restoreSlots(slot -> headerBySlot[slot]);
+    state.clock.restoreSlots(slot -> headerBySlot[slot], restore.getStandby().getPromotionMillis());
     state.pipeline.openEntry().addMutation(Mutations.createDelete(SlotLoader.STORAGE_KEY));
     // The loaded records have bypassed the overlay.
     pausedRanges.forEach(state.overlay::invalidateSlots);

@@ -37,7 +37,7 @@ public final class PartitionClock {
   private static final long AGREEMENT_MILLIS = 1000;
 
   /** Times that differ by at most this are the same time, as read from clocks that agree. */
-  private static final long TOLERANCE_MILLIS = 2 * AGREEMENT_MILLIS;
+  static final long TOLERANCE_MILLIS = 2 * AGREEMENT_MILLIS;
 
   /** A delayed sample understates a voter's clock, but is no longer used after this time. */
   private static final long SAMPLE_LIFETIME_MILLIS = 2500;
@@ -74,6 +74,7 @@ public final class PartitionClock {
   /** By how much the clocks are ahead of the calendar time, which does not follow them yet. */
   private OptionalLong unverifiedMillis = OptionalLong.empty();
 
+  private long nextVerificationMillis = Long.MIN_VALUE;
   private boolean warned;
 
   public PartitionClock(
@@ -119,6 +120,7 @@ public final class PartitionClock {
         }
         // A lower bound suffices, because every slot that arrives brings its source's time.
         counters.timeMillis = Math.max(1, lowerBoundMillis);
+        counters.lagMillis = StoredTimeLag.UNKNOWN;
       } else if (waitedMillis < MAX_ROUND_TRIP_MILLIS
           && clocks.getMajorityMillis(this::measureMillis) == 0) {
         // Downtime that the start omits never counts, and a further voter can bring an agreement.
@@ -150,6 +152,7 @@ public final class PartitionClock {
             && !hasLasted(agreedMillis);
     if (ignoresStep) {
       setUnverifiedMillis(agreedMillis - expectedMillis);
+      counters.lagMillis = agreedMillis - expectedMillis;
     } else {
       unverifiedMillis = OptionalLong.empty();
     }
@@ -166,8 +169,29 @@ public final class PartitionClock {
     }
     isSynchronized = !ignoresStep && (isSynchronized || agreed.isPresent());
     counters.isTimeUnconfirmed = !isSynchronized;
+    if (isSynchronized) {
+      counters.lagMillis = 0;
+      checkVerification(nowMillis);
+    }
     uptimeOffsets.updateOffsets(counters.timeMillis, nowMillis, session);
     return true;
+  }
+
+  /** Only an offset needs the result, so no other partition reads the clocks for it. */
+  private void checkVerification(long nowMillis) {
+    if (!counters.isTimeVerified
+        && !counters.timeOffsets.ranges().isEmpty()
+        && nowMillis >= nextVerificationMillis) {
+      nextVerificationMillis = nowMillis + AGREEMENT_MILLIS;
+      counters.isTimeVerified = isVerified(session.readClocks(), counters.timeMillis);
+    }
+  }
+
+  /** Records elapsed time that the calendar time omits, because no majority of clocks shows it. */
+  private void addLag(long omittedMillis) {
+    if (counters.lagMillis != StoredTimeLag.UNKNOWN) {
+      counters.lagMillis += Math.max(0, omittedMillis);
+    }
   }
 
   /**
@@ -221,7 +245,9 @@ public final class PartitionClock {
     if (!isConfirmed && nowMillis - gapEndMillis <= SAMPLE_LIFETIME_MILLIS) {
       return false;
     }
-    lastAdvanceMillis -= isConfirmed ? gapMillis : Math.max(0, measuredMillis);
+    long countedMillis = isConfirmed ? gapMillis : Math.max(0, measuredMillis);
+    lastAdvanceMillis -= countedMillis;
+    addLag(gapMillis - countedMillis);
     isSynchronized &= isConfirmed;
     gapMillis = 0;
     return true;
@@ -297,28 +323,42 @@ public final class PartitionClock {
   /**
    * Continues the time of each slot for which {@code sourceOfSlot} returns the header of a backup.
    * The time since then is a downtime that no uptime has measured, and that the operator's finish
-   * of the restore has confirmed. Requires that {@link #advanceTime} has just returned true.
+   * or promotion has confirmed. Requires that {@link #advanceTime} has just returned true.
+   *
+   * @param minSealMillis a time of this cluster before which no source was sealed, or 0
    */
-  public void restoreSlots(IntFunction<@Nullable PartitionHeader> sourceOfSlot) {
+  public void restoreSlots(
+      IntFunction<@Nullable PartitionHeader> sourceOfSlot, long minSealMillis) {
     TimeOffsets offsets = counters.timeOffsets;
     TimeOffset[] restored = new TimeOffset[Slots.COUNT];
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       PartitionHeader source = sourceOfSlot.apply(slot);
-      restored[slot] = source == null ? offsets.getOffset(slot) : restoreOffset(slot, source);
+      restored[slot] =
+          source == null ? offsets.getOffset(slot) : restoreOffset(slot, source, minSealMillis);
     }
     setOffsets(slot -> restored[slot]);
   }
 
-  private TimeOffset restoreOffset(int slot, PartitionHeader source) {
+  private TimeOffset restoreOffset(int slot, PartitionHeader source, long minSealMillis) {
     TimeOffset offset = new TimeOffsets(source.getTimeOffsetsList()).getOffset(slot);
     long stepMillis = counters.timeMillis - source.getTimeMillis();
-    boolean isDowntime = stepMillis > 0 && !source.getIsTimeUnconfirmed();
+    // A time that the source cannot have had by this cluster's clocks says nothing of the downtime.
+    boolean isPossible =
+        stepMillis > 0
+            && (!source.getIsSealed()
+                || source.getTimeMillis() >= minSealMillis - AGREEMENT_MILLIS);
+    if (!isPossible) {
+      mergeUnverifiedDowntime(source.getUnverifiedDowntime());
+      return addToOffset(offset, -stepMillis);
+    }
     long downtimeMillis =
-        source.getUnverifiedDowntime().getTotalMillis() + (isDowntime ? stepMillis : 0);
+        source.getUnverifiedDowntime().getTotalMillis()
+            + stepMillis
+            - StoredTimeLag.findLagMillis(source, 0, stepMillis);
     setUnverifiedDowntime(
         Math.max(counters.unverifiedDowntime.getTotalMillis(), downtimeMillis),
         counters.timeMillis);
-    return isDowntime ? removeCoveredOffset(offset, stepMillis) : addToOffset(offset, -stepMillis);
+    return removeLag(source, offset, stepMillis);
   }
 
   private void moveCalendarBack(long agreedMillis) {
@@ -328,6 +368,7 @@ public final class PartitionClock {
         session.getGroupId(),
         stepMillis);
     counters.timeMillis = agreedMillis;
+    counters.isTimeVerified = false;
     TimeOffsets offsets = counters.timeOffsets;
     setOffsets(slot -> addToOffset(offsets.getOffset(slot), stepMillis));
   }
@@ -362,6 +403,7 @@ public final class PartitionClock {
       boolean isAgreed = agreed.isPresent() && claimedMillis <= measuredMillis + TOLERANCE_MILLIS;
       endDowntime(
           isAgreed ? claimedMillis : Math.min(claimedMillis, measuredMillis), expectedMillis);
+      addLag(measuredMillis - Math.max(counters.timeMillis, expectedMillis));
     } else if (hasSlotTimes && !isVerified(clocks, claimedMillis)) {
       // Clocks that show no downtime may be behind, and would cancel it.
       setUnverifiedMillis(claimedMillis - expectedMillis);
@@ -396,28 +438,24 @@ public final class PartitionClock {
     }
   }
 
-  /**
-   * The wall clocks do not separate a downtime from a lag of the stored time. Nor from the return
-   * from an earlier step back, so a step that covers a slot's whole offset only removes that.
-   */
   private void addUnmeasuredDowntime(long endMillis, long expectedMillis) {
+    PartitionHeader stored = counters.toHeader();
     long stepMillis = endMillis - expectedMillis;
     endDowntime(endMillis, expectedMillis);
-    if (counters.isTimeUnconfirmed) {
-      moveCalendarForward(endMillis, stepMillis);
-      return;
-    }
+    counters.lagMillis = 0;
     if (hasSlotTimes) {
-      setUnverifiedDowntime(counters.unverifiedDowntime.getTotalMillis() + stepMillis, endMillis);
+      long downtimeMillis = stepMillis - StoredTimeLag.findLagMillis(stored, 0, stepMillis);
+      setUnverifiedDowntime(
+          counters.unverifiedDowntime.getTotalMillis() + downtimeMillis, endMillis);
+      TimeOffsets offsets = counters.timeOffsets;
+      setOffsets(slot -> removeLag(stored, offsets.getOffset(slot), stepMillis));
     }
-    TimeOffsets offsets = counters.timeOffsets;
-    setOffsets(slot -> removeCoveredOffset(offsets.getOffset(slot), stepMillis));
   }
 
-  private TimeOffset removeCoveredOffset(TimeOffset offset, long stepMillis) {
-    return offset.getMillis() <= stepMillis + TOLERANCE_MILLIS
-        ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
-        : offset;
+  /** Returns the offset with which a step from {@code stored} adds only its downtime to a slot. */
+  private TimeOffset removeLag(PartitionHeader stored, TimeOffset offset, long stepMillis) {
+    return addToOffset(
+        offset, -StoredTimeLag.findLagMillis(stored, offset.getMillis(), stepMillis));
   }
 
   private void mergeUnverifiedDowntime(UnverifiedDowntime source) {

@@ -29,6 +29,12 @@ public final class PartitionCounters {
   /** The calendar time may lack a period in which the partition had no leader. */
   boolean isTimeUnconfirmed;
 
+  /** By how much an unconfirmed calendar time may be behind, or {@link StoredTimeLag#UNKNOWN}. */
+  long lagMillis;
+
+  /** Verified clocks have shown the calendar time since its last step back. */
+  boolean isTimeVerified;
+
   public UnverifiedDowntime unverifiedDowntime = UnverifiedDowntime.getDefaultInstance();
 
   public long deploymentSequence;
@@ -64,6 +70,8 @@ public final class PartitionCounters {
     timeMillis = stored.getTimeMillis();
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
     isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
+    lagMillis = StoredTimeLag.readLagMillis(stored);
+    isTimeVerified = stored.getIsTimeVerified();
     unverifiedDowntime = stored.getUnverifiedDowntime();
   }
 
@@ -96,6 +104,12 @@ public final class PartitionCounters {
     }
     if (unverifiedDowntime.getTotalMillis() > 0) {
       header.setUnverifiedDowntime(unverifiedDowntime);
+    }
+    if (causalContext.getFeatureLevel() >= 5) {
+      header.setIsTimeVerified(isTimeVerified);
+      if (isTimeUnconfirmed && lagMillis != StoredTimeLag.UNKNOWN) {
+        header.setLagMillis(lagMillis);
+      }
     }
     return header
         .setNextKeyCounter(nextKeyCounter)
