@@ -15,4 +15,4 @@ Ignoring the SDK's `sort` would have been a wrong answer, because keys are order
 
 **Cost.** Each sorted page reads all matching tasks.
 
-**Test.** `HttpServerTest.refusesAConditionThatASearchCannotApply` and `sortsUserTasksByCreationDateAcrossPages`.
+**Test.** `HttpServerTest.refusesAConditionThatASearchCannotApply` and `RecordSearchTest.sortsUserTasksByCreationDateAcrossPages`.

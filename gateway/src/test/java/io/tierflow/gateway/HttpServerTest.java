@@ -27,7 +27,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -228,55 +227,6 @@ class HttpServerTest {
           """)
   void refusesAConditionThatASearchCannotApply(String kind, String conditions) throws IOException {
     assertThat(sendSearch(kind, "{'filter': {" + conditions + "}}")).startsWith("HTTP/1.1 400");
-  }
-
-  @Test
-  void acceptsAnOffsetOnlyForTheFirstPage() throws IOException {
-    assertThat(sendSearch("incidents", "{'page': {'from': 0}}")).startsWith("HTTP/1.1 200");
-    assertThat(sendSearch("incidents", "{'page': {'from': 1}}")).startsWith("HTTP/1.1 400");
-  }
-
-  @Test
-  void sortsUserTasksByCreationDateAcrossPages() throws IOException {
-    respondWithTasks(List.of(30L, 10L, 20L, 10L));
-    String search = "{'sort': [{'field': 'creationDate', 'order': '%s'}], 'page': {'limit': 3%s}}";
-
-    JsonNode first = parseBody(sendSearch("user-tasks", search.formatted("asc", ", 'from': 0")));
-    String after = ", 'after': " + first.path("page").path("endCursor");
-    JsonNode second = parseBody(sendSearch("user-tasks", search.formatted("asc", after)));
-    JsonNode descending = parseBody(sendSearch("user-tasks", search.formatted("DESC", "")));
-
-    assertThat(first.findValuesAsText("userTaskKey")).containsExactly("2", "4", "3");
-    assertThat(second.findValuesAsText("userTaskKey")).containsExactly("1");
-    assertThat(second.path("page").path("endCursor").isNull()).isTrue();
-    assertThat(descending.findValuesAsText("userTaskKey")).containsExactly("1", "3", "4");
-  }
-
-  @Test
-  void refusesAnOrderThatItCannotApply() throws IOException {
-    respondWithTasks(Collections.nCopies(1_001, 1L));
-
-    assertThat(sendSearch("user-tasks", "{'sort': [{'field': 'creationDate'}]}"))
-        .startsWith("HTTP/1.1 400")
-        .contains("fewer than 1000");
-    assertThat(sendSearch("user-tasks", "{'sort': [{'field': 'priority'}]}"))
-        .startsWith("HTTP/1.1 400");
-  }
-
-  /** The keys of the tasks count from 1. */
-  private void respondWithTasks(List<Long> creationTimesMillis) {
-    fixture.cluster.responder =
-        request -> {
-          Page.Builder page = Page.newBuilder();
-          int count = Math.min(request.getListUserTasks().getLimit(), creationTimesMillis.size());
-          for (int index = 0; index < count; index++) {
-            page.addUserTasksBuilder()
-                .setUserTaskKey(index + 1)
-                .setCreationTimeMillis(creationTimesMillis.get(index));
-          }
-          return Response.newBuilder()
-              .setPage(count < creationTimesMillis.size() ? page.setNextKey(count + 1) : page);
-        };
   }
 
   private String sendSearch(String kind, String body) throws IOException {

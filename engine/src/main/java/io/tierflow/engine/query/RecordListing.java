@@ -232,7 +232,13 @@ public final class RecordListing {
       IncidentView incident =
           Incidents.describeIncident(Records.parseRecord(IncidentRecord.parser(), record));
       if (isSelected(incident.getInstanceKey())) {
-        page.addIncidents(incident);
+        page.addIncidents(
+            query.getOmitsDetails()
+                ? IncidentView.newBuilder()
+                    .setIncidentKey(incident.getIncidentKey())
+                    .setInstanceKey(incident.getInstanceKey())
+                    .build()
+                : incident);
         pageBytes += record.size();
         addHit(needsConfirmation, incident.getElementInstanceKey(), incident.getIncidentKey());
       }
@@ -240,10 +246,16 @@ public final class RecordListing {
       UserTaskView task = Records.parseRecord(UserTaskView.parser(), record);
       if (isSelected(task.getInstanceKey())
           && !(query.getSkipsTransitions() && task.getTransitionValue() != 0)) {
-        page.addUserTasks(task);
+        page.addUserTasks(
+            query.getOmitsDetails()
+                ? UserTaskView.newBuilder()
+                    .setUserTaskKey(task.getUserTaskKey())
+                    .setInstanceKey(task.getInstanceKey())
+                    .build()
+                : task);
         pageBytes += record.size();
         addHit(needsConfirmation, task.getElementInstanceKey(), 0);
-        if (!task.hasProperties()) {
+        if (!task.hasProperties() && !query.getOmitsDetails()) {
           page.addUnconfirmedHitsBuilder().setKey(task.getUserTaskKey()).setReadsAttributes(true);
         }
       }

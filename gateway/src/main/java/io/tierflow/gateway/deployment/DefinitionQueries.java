@@ -12,6 +12,7 @@ import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.deployment.ResourceReads.ReadFailure;
 import io.tierflow.protocol.DeployedDefinition;
+import io.tierflow.protocol.schema.BindingSelector;
 import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,8 +116,10 @@ public final class DefinitionQueries {
         attributes = describeModel(reads.loadProcess(definition, processCache));
         attributesByKey.put(definition.getKey(), attributes);
       }
-      boolean isLatest =
-          definition.equals(reads.catalog.findLatest(Kind.PROCESS, definition.getId()));
+      // The catalog can be ahead of the sequence at which the versions were listed.
+      BindingSelector latest =
+          BindingSelector.newBuilder().setKind(Kind.PROCESS).setId(definition.getId()).build();
+      boolean isLatest = definition.equals(reads.catalog.findSelected(latest, read.sequence));
       loaded.add(new ProcessVersion(definition, isLatest, attributes));
     }
     if (loaded.size() == definitions.size()) {

@@ -85,30 +85,49 @@ public final class IndexQueries {
   }
 
   /**
-   * Asks the engine if {@code parser} accepts the search, and otherwise the index. A sorted list
-   * that is too long for the engine goes to the index too.
+   * The filter and the sort choose the source, because the engine has other items and another order
+   * than the index. A page that the engine cannot read is therefore refused.
+   *
+   * @param parser throws InvalidRequestException unless the engine can apply the filter and the
+   *     sort. It returns the parser of the page
    */
   static JsonQuery searchEngineOrIndex(
-      Function<byte[], JsonQuery> parser, Entity entity, byte[] body) {
-    JsonQuery consistent;
+      Function<JsonBody, Function<JsonBody, JsonQuery>> parser, Entity entity, byte[] document) {
+    JsonBody page;
+    Function<JsonBody, JsonQuery> pageParser;
     try {
-      consistent = parser.apply(body);
+      JsonBody body = new JsonBody(document);
+      page = body.detachObject("page");
+      // Such a search has no pages, and only counts.
+      Checks.requireCondition(!page.hasValue("limit", "0"), RestQueries.INVALID_LIMIT);
+      pageParser = parser.apply(body);
+      body.rejectUnreadFields();
     } catch (InvalidRequestException e) {
-      consistent =
-          new JsonQuery(
-              (api, _, callback) ->
-                  callback.accept(
-                      CallResult.createFailure(
-                          Outcome.INVALID_ARGUMENT,
-                          e.getMessage()
-                              + (api.hasIndex()
-                                  ? ""
-                                  : ". The index is off, so only the engine's searches work"))),
-              IndexQueries::getAnswer);
+      return replaceRefusal(createRefusal(e), entity, document);
     }
-    return body.length > Limits.MAX_SEARCH_BYTES
-        ? consistent
-        : addFallback(consistent, Outcome.INVALID_ARGUMENT, searchIndex(entity, body).submitter());
+    JsonQuery query = pageParser.apply(page);
+    page.rejectUnreadFields();
+    return query;
+  }
+
+  private static JsonQuery createRefusal(InvalidRequestException cause) {
+    return new JsonQuery(
+        (api, _, callback) ->
+            callback.accept(
+                CallResult.createFailure(
+                    Outcome.INVALID_ARGUMENT,
+                    cause.getMessage()
+                        + (api.hasIndex()
+                            ? ""
+                            : ". The index is off, so only the engine's searches work"))),
+        IndexQueries::getAnswer);
+  }
+
+  /** Sends {@code document} to the index if {@code first} fails with INVALID_ARGUMENT. */
+  static JsonQuery replaceRefusal(JsonQuery first, Entity entity, byte[] document) {
+    return document.length > Limits.MAX_SEARCH_BYTES
+        ? first
+        : addFallback(first, Outcome.INVALID_ARGUMENT, searchIndex(entity, document).submitter());
   }
 
   /**

@@ -101,6 +101,15 @@ final class JsonBody {
     return child;
   }
 
+  /** Like {@link #takeObject}, but {@link #rejectUnreadFields} does not cover the result. */
+  JsonBody detachObject(String name) {
+    return new JsonBody(prefix + name + ".", takeValue(name));
+  }
+
+  boolean hasValue(String name, String json) {
+    return Arrays.equals(unreadFields.get(name), json.getBytes(UTF_8));
+  }
+
   JsonBody takeFilter() {
     return takeObject("filter").markAsFilter();
   }

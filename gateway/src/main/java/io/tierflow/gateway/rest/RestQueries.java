@@ -8,6 +8,7 @@ import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SearchQuery.Entity;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class RestQueries {
   private static final int DEFAULT_LIMIT = 100;
   static final int MAX_LIMIT = 1000;
 
+  static final String INVALID_LIMIT = "page.limit must be from 1 to " + MAX_LIMIT;
   static final String INVALID_CURSOR = "page.after must be the endCursor of an earlier page";
 
   /**
@@ -101,59 +103,57 @@ public final class RestQueries {
         RestQueries::findInstances, Entity.PROCESS_INSTANCE, document);
   }
 
-  private static JsonQuery findInstances(byte[] document) {
-    JsonBody body = new JsonBody(document);
-    String correlationKey = body.takeFilter().takeCondition("correlationKey");
-    int limit = takeLimit(body.takeObject("page"));
-    body.rejectUnreadFields();
-    return new JsonQuery(
-        Commands.findInstances(Objects.requireNonNullElse(correlationKey, ""), limit),
-        response ->
-            RestViews.describePage(response.getPage(), response.getPage().getHasMoreInstances()));
+  private static Function<JsonBody, JsonQuery> findInstances(JsonBody body) {
+    String correlationKey =
+        Objects.requireNonNullElse(body.takeFilter().takeCondition("correlationKey"), "");
+    // It validates the key, and thereby the choice of the engine.
+    Request _ = Commands.findInstances(correlationKey, DEFAULT_LIMIT);
+    return page -> {
+      Checks.requireCondition(
+          page.takeLong("from") == 0 && !page.hasField("after"),
+          "A search by correlationKey alone has only one page. Add a sort to search the index");
+      return new JsonQuery(
+          Commands.findInstances(correlationKey, takePageSize(page)),
+          response -> {
+            Page keys = response.getPage();
+            return RestViews.describePage(
+                keys, keys.getInstanceKeysCount(), keys.getHasMoreInstances());
+          });
+    };
   }
 
   public static JsonQuery searchIncidents(byte[] document) {
     return IndexQueries.searchEngineOrIndex(
-        body -> searchRecords(body, RecordKind.INCIDENT), Entity.INCIDENT, document);
+        body -> searchRecords(body, RecordKind.INCIDENT, document), Entity.INCIDENT, document);
   }
 
   private static JsonQuery searchUserTasks(byte[] document) {
     return IndexQueries.searchEngineOrIndex(
-        body -> searchRecords(body, RecordKind.USER_TASK), Entity.USER_TASK, document);
+        body -> searchRecords(body, RecordKind.USER_TASK, document), Entity.USER_TASK, document);
   }
 
-  private static JsonQuery searchRecords(byte[] document, RecordKind kind) {
-    JsonBody body = new JsonBody(document);
+  private static Function<JsonBody, JsonQuery> searchRecords(
+      JsonBody body, RecordKind kind, byte[] document) {
     JsonBody filter = body.takeFilter();
-    JsonBody page = body.takeObject("page");
     String instanceKeyText = filter.takeCondition("processInstanceKey");
     String state = filter.takeCondition("state");
     Checks.requireCondition(
         state == null || state.equals(kind.state), "filter.state can only be " + kind.state);
-    int limit = takeLimit(page);
-    JsonBody sort = kind == RecordKind.USER_TASK ? body.takeSingleItem("sort") : null;
-    SortedUserTasks sorting = sort == null ? null : new SortedUserTasks(sort, page, limit);
-    long startKey = page.takeLong("after");
-    Checks.requireCondition(startKey >= 0, INVALID_CURSOR);
-    body.rejectUnreadFields();
-    ListRecords.Builder list =
-        ListRecords.newBuilder()
-            .setStartKey(startKey)
-            .setSkipsTransitions(state != null)
-            .setLimit(sorting == null ? limit : MAX_LIMIT);
+    ListRecords.Builder list = ListRecords.newBuilder().setSkipsTransitions(state != null);
     if (instanceKeyText != null) {
       long instanceKey = Checks.parseLong("filter.processInstanceKey", instanceKeyText);
       Checks.requireCondition(instanceKey > 0, "filter.processInstanceKey must be positive");
       // An instance's records are in its slot and have higher keys.
-      list.setInstanceKey(instanceKey).setStartKey(Math.max(startKey, instanceKey));
+      list.setInstanceKey(instanceKey).setStartKey(instanceKey);
     }
-    Request request = kind.createRequest(list);
-    return sorting != null
-        ? new JsonQuery(request, SortedUserTasks::checkIsComplete, sorting::describePage)
-        : new JsonQuery(
-            request,
-            response ->
-                RestViews.describePage(response.getPage(), response.getPage().hasNextKey()));
+    JsonBody sort = kind == RecordKind.USER_TASK ? body.takeSingleItem("sort") : null;
+    if (sort == null) {
+      return page -> new OpenRecordSearch(kind::createRequest, list.build(), page).createQuery();
+    }
+    boolean isDescending = RestParsers.parseIsDescending(sort, "creationDate");
+    return page ->
+        new SortedUserTasks(isDescending, page)
+            .createQuery(kind.createRequest(list.setLimit(MAX_LIMIT)), document);
   }
 
   static int takeLimit(JsonBody page) {
@@ -164,8 +164,7 @@ public final class RestQueries {
 
   static int takePageSize(JsonBody page) {
     int limit = page.hasField("limit") ? page.takeInt("limit") : DEFAULT_LIMIT;
-    Checks.requireCondition(
-        limit >= 1 && limit <= MAX_LIMIT, "page.limit must be from 1 to " + MAX_LIMIT);
+    Checks.requireCondition(limit >= 1 && limit <= MAX_LIMIT, INVALID_LIMIT);
     return limit;
   }
 }

@@ -179,22 +179,28 @@ final class RestViews {
     return view;
   }
 
-  static JsonNode describePage(Page page, boolean mayHaveMore) {
+  static JsonNode describePage(Page page, int totalCount, boolean mayHaveMore) {
     List<JsonNode> items = new ArrayList<>();
     page.getInstanceKeysList()
         .forEach(key -> items.add(createEntity().put(INSTANCE_KEY, formatKey(key))));
     page.getIncidentsList().forEach(incident -> items.add(describeIncident(incident)));
     page.getUserTasksList().forEach(task -> items.add(describeUserTask(task)));
-    return describeItems(items, mayHaveMore, formatKey(page.getNextKey()));
+    return describeItems(items, totalCount, mayHaveMore, formatKey(page.getNextKey()));
   }
 
   /** {@code totalItems} counts only this page, because a total would need a scan. */
   static JsonNode describeItems(
       List<JsonNode> items, boolean mayHaveMore, @Nullable String cursor) {
+    return describeItems(items, items.size(), mayHaveMore, cursor);
+  }
+
+  /** With {@code mayHaveMore}, {@code totalCount} is a lower bound. */
+  static JsonNode describeItems(
+      List<JsonNode> items, int totalCount, boolean mayHaveMore, @Nullable String cursor) {
     ObjectNode view = JsonNodeFactory.instance.objectNode();
     view.putArray("items").addAll(items);
     view.putObject("page")
-        .put("totalItems", items.size())
+        .put("totalItems", totalCount)
         .put("hasMoreTotalItems", mayHaveMore)
         .putNull("startCursor")
         .put("endCursor", cursor);
