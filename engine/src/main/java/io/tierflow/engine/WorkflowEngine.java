@@ -275,7 +275,8 @@ public final class WorkflowEngine implements Engine {
     if (instance == null) {
       onFinished.run();
     } else {
-      new SnapshotTask(executor, instance, true, onFinished).submitTask();
+      new SnapshotTask(executor, instance, InstanceSnapshots.Progress.START, onFinished)
+          .submitTask();
     }
   }
 

@@ -2,10 +2,15 @@ package io.tierflow.engine;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ThrowError;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,6 +83,17 @@ abstract class EngineFixture {
       cluster.runPausedTasksOnce();
       return condition.getAsBoolean();
     });
+  }
+
+  /** Returns the number of unfinished snapshots in the slot of {@code key}. */
+  AtomicInteger startSnapshots(long key) {
+    var engine = cluster.getOwner(Keys.getSlot(key)).engine;
+    KeyRange range = engine.getInstanceRange(Keys.getSlot(key));
+    var records = Map.copyOf(cluster.store.subMap(range.start(), range.end()));
+    AtomicInteger pendingCount = new AtomicInteger(records.size());
+    records.forEach((recordKey, value) ->
+        engine.writeSnapshot(new KeyValue(recordKey, value), pendingCount::decrementAndGet));
+    return pendingCount;
   }
 
   Response throwError(LeasedJob job, String code, String variables) {

@@ -19,7 +19,6 @@ import io.tierflow.engine.reference.ModelGenerator;
 import io.tierflow.engine.reference.ModelWriter;
 import io.tierflow.engine.reference.Node;
 import io.tierflow.engine.reference.ReferenceInstance;
-import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.CancelInstance;
@@ -29,8 +28,6 @@ import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.KeyRange;
-import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -324,17 +321,6 @@ class EventRecordingTest extends EngineFixture {
       cluster.runFor(5 * MemoryCluster.TICK_MILLIS);
     } while (pageCount < cluster.eventPages.size()
         || cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
-  }
-
-  /** Returns the number of unfinished snapshots in the slot of {@code key}. */
-  private AtomicInteger startSnapshots(long key) {
-    var engine = cluster.getOwner(Keys.getSlot(key)).engine;
-    KeyRange range = engine.getInstanceRange(Keys.getSlot(key));
-    var records = Map.copyOf(cluster.store.subMap(range.start(), range.end()));
-    AtomicInteger pendingCount = new AtomicInteger(records.size());
-    records.forEach((recordKey, value) ->
-        engine.writeSnapshot(new KeyValue(recordKey, value), pendingCount::decrementAndGet));
-    return pendingCount;
   }
 
   private void queryStates(long key, Map<Long, State> states) {

@@ -2,9 +2,11 @@ package io.tierflow.engine.batch;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.json.JsonScanner;
+import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
+import io.tierflow.engine.event.EventRecorder;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.repair.ElementSearch;
 import io.tierflow.engine.schema.IncidentRecord;
@@ -16,57 +18,93 @@ import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.Wildcards;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.FilterCondition.Field;
+import io.tierflow.protocol.schema.FilterCondition.Operator;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceFilter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates an {@link InstanceFilter} on the present state of a process instance. */
+/**
+ * Evaluates an {@link InstanceFilter} on the present state of a process instance. It must select
+ * what the index selects with the same filter, among running instances and their active elements.
+ * All partitions of a node share it, so it never changes after its construction.
+ */
 final class InstanceMatcher {
   private static final int COMPARISONS_PER_UNIT = 16;
 
   /** {@code valueTest} gets only present values. */
   private record Condition(FilterCondition source, Predicate<String> valueTest) {
+    boolean requiresIncident() {
+      return isError(source.getField())
+          || (source.getField() == Field.ELEMENT_HAS_INCIDENT && !valueTest.test("false"));
+    }
+
     /** Throws LimitExceededException if the patterns could take longer than a step may. */
     boolean holdsFor(Element element, List<String> values) {
-      if (source.getOperator() == FilterCondition.Operator.LIKE) {
+      if (source.getOperator() == Operator.LIKE) {
         long patternLength = source.getValues(0).length();
         values.forEach(value ->
             element
                 .getVariables()
                 .chargeCost(patternLength * value.length() / COMPARISONS_PER_UNIT));
       }
-      return source.getOperator() == FilterCondition.Operator.IS_ABSENT
-          ? values.isEmpty()
-          : values.stream().anyMatch(valueTest);
+      return switch (source.getOperator()) {
+        case IS_ABSENT -> values.isEmpty();
+        case NOT_IN -> values.stream().allMatch(valueTest);
+        default -> values.stream().anyMatch(valueTest);
+      };
     }
   }
 
   /** These need no element but the process. */
   private final List<Condition> attributeConditions = new ArrayList<>();
 
-  private final List<Condition> stateConditions = new ArrayList<>();
+  private final List<Condition> hasIncidentConditions = new ArrayList<>();
+
+  /** One variable must satisfy all conditions of its name. */
+  private final Map<String, List<Condition>> conditionsByVariableName = new LinkedHashMap<>();
+
+  /** One element must satisfy all of these, with its incident. */
   private final List<Condition> elementConditions = new ArrayList<>();
+
   private final List<InstanceMatcher> alternatives;
+  private final boolean requiresIncident;
 
   InstanceMatcher(InstanceFilter filter) {
-    for (FilterCondition condition :
-        Stream.concat(filter.getConditionsList().stream(), filter.getVariablesList().stream())
-            .toList()) {
-      List<Condition> group =
-          condition.getFieldValue() < Field.HAS_INCIDENT_VALUE
-              ? attributeConditions
-              : stateConditions;
-      (condition.getFieldValue() < Field.ELEMENT_ID_VALUE ? group : elementConditions)
-          .add(new Condition(condition, createValueTest(condition)));
-    }
+    filter.getConditionsList().forEach(this::addCondition);
+    filter.getVariablesList().forEach(this::addCondition);
+    requiresIncident = elementConditions.stream().anyMatch(Condition::requiresIncident);
     alternatives = filter.getAlternativesList().stream().map(InstanceMatcher::new).toList();
+  }
+
+  private void addCondition(FilterCondition source) {
+    Field field = source.getField();
+    if (isError(field) && source.getOperator() == Operator.IS_ABSENT) {
+      // Nearly every instance has some element without an incident, so this concerns the instance.
+      addCondition(
+          FilterCondition.newBuilder().setField(Field.HAS_INCIDENT).addValues("false").build());
+      return;
+    }
+    Condition condition = new Condition(source, createValueTest(source));
+    List<Condition> group =
+        switch (field) {
+          case HAS_INCIDENT -> hasIncidentConditions;
+          case VARIABLE ->
+              conditionsByVariableName.computeIfAbsent(
+                  source.getVariableName(), _ -> new ArrayList<>());
+          default ->
+              source.getFieldValue() < Field.ELEMENT_ID_VALUE
+                  ? attributeConditions
+                  : elementConditions;
+        };
+    group.add(condition);
   }
 
   /**
@@ -80,15 +118,12 @@ final class InstanceMatcher {
       return false;
     }
     boolean searchesElement = incidentOwner == null && !elementConditions.isEmpty();
-    if (searchesElement || !stateConditions.isEmpty()) {
+    if (searchesElement
+        || !hasIncidentConditions.isEmpty()
+        || !conditionsByVariableName.isEmpty()) {
       List<Element> elements = new ElementSearch(process).listLiveElements();
-      if ((searchesElement
-              && elements.stream()
-                  .noneMatch(
-                      element -> !element.isProcess() && satisfiesAll(elementConditions, element)))
-          || !stateConditions.stream()
-              .allMatch(condition ->
-                  condition.holdsFor(process, listStateValues(condition.source(), elements)))) {
+      if ((searchesElement && elements.stream().noneMatch(this::matchesElement))
+          || !matchesState(process, elements)) {
         return false;
       }
     }
@@ -98,6 +133,56 @@ final class InstanceMatcher {
       }
     }
     return alternatives.isEmpty();
+  }
+
+  /**
+   * A listener has its owner's id, and represents the owner while it has an incident. The process
+   * is no element, but can have an incident.
+   */
+  private boolean matchesElement(Element element) {
+    boolean isCandidate =
+        element.hasIncident()
+            ? requiresIncident || !element.getPublicElement().isProcess()
+            : !requiresIncident
+                && !element.isProcess()
+                && !isListener(element)
+                && !hasListenerIncident(element);
+    return isCandidate && satisfiesAll(elementConditions, element);
+  }
+
+  private static boolean isError(Field field) {
+    return field == Field.ERROR_TYPE || field == Field.ERROR_MESSAGE;
+  }
+
+  private static boolean isListener(Element element) {
+    return element.getNode() instanceof Listener;
+  }
+
+  private static boolean hasListenerIncident(Element owner) {
+    Element child = owner.findLastLiveChild();
+    return child != null && isListener(child) && child.hasIncident();
+  }
+
+  private boolean matchesState(Element process, List<Element> elements) {
+    List<String> hasIncident = listValue(elements.stream().anyMatch(Element::hasIncident));
+    return holdAll(hasIncidentConditions, process, hasIncident)
+        && conditionsByVariableName.entrySet().stream()
+            .allMatch(entry ->
+                matchesVariable(
+                    entry.getValue(), process, listVariableValues(entry.getKey(), elements)));
+  }
+
+  /** NOT_IN needs a variable. The gateway refuses it wherever a search would not need one. */
+  private static boolean matchesVariable(
+      List<Condition> conditions, Element process, List<String> values) {
+    return values.isEmpty()
+        ? conditions.stream()
+            .allMatch(condition -> condition.source().getOperator() == Operator.IS_ABSENT)
+        : values.stream().anyMatch(value -> holdAll(conditions, process, List.of(value)));
+  }
+
+  private static boolean holdAll(List<Condition> conditions, Element process, List<String> values) {
+    return conditions.stream().allMatch(condition -> condition.holdsFor(process, values));
   }
 
   /** Evaluates only the conditions that no step of the instance affects. */
@@ -131,12 +216,10 @@ final class InstanceMatcher {
     };
   }
 
-  private static List<String> listStateValues(FilterCondition condition, List<Element> elements) {
-    if (condition.getField() == Field.HAS_INCIDENT) {
-      return listValue(elements.stream().anyMatch(Element::hasIncident));
-    }
+  private static List<String> listVariableValues(String name, List<Element> elements) {
     return elements.stream()
-        .map(scope -> scope.getVariables().findLocal(condition.getVariableName()))
+        .filter(scope -> EventRecorder.isRecordedVariable(scope, name))
+        .map(scope -> scope.getVariables().findLocal(name))
         .filter(Objects::nonNull)
         .map(json -> JsonScanner.decodeCompactly(json, 0, json.length))
         .map(json -> json.contains("\\") ? CanonicalJson.respellText(json) : json)
@@ -161,7 +244,7 @@ final class InstanceMatcher {
       case VERSION_TAG -> listValue(definition.process().getVersionTag());
       case BUSINESS_ID -> listValue(attributes.getBusinessId());
       case CORRELATION_KEY ->
-          listValue(element.isRoot() ? element.getInstance().getPlacementKey() : "");
+          listValue(element.isRoot() ? element.getInstance().findMainKey() : "");
       case TAG -> attributes.getTagsList();
       case STATE -> listValue("ACTIVE");
       case ELEMENT_ID -> listValue(element.getNode().getId());

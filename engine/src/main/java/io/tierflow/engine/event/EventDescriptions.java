@@ -14,6 +14,7 @@ import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
+import io.tierflow.engine.schema.JobChange;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.schema.TaskTransition;
 import io.tierflow.engine.state.WorkflowState;
@@ -69,7 +70,7 @@ final class EventDescriptions {
             .setBusinessId(attributes.getBusinessId())
             .addAllTags(attributes.getTagsList());
     return process.isRoot()
-        ? instance.setCorrelationKey(process.getInstance().getPlacementKey())
+        ? instance.setCorrelationKey(process.getInstance().findMainKey())
         : instance
             .setParentInstanceKey(process.getParent().getProcess().getKey())
             .setParentElementInstanceKey(process.getParent().getKey());
@@ -93,8 +94,36 @@ final class EventDescriptions {
             node.getTypeName(), name -> name.replaceAll("[A-Z]", "_$0").toUpperCase(Locale.ROOT));
   }
 
-  static Job.Builder describeJob(
+  /** Returns the fields of an event that ends the job's present state. */
+  JobChange describeJobChange(
       Element element, Job.State jobState, String errorCode, String errorMessage) {
+    JobRecord job = element.getDetails().getJob();
+    return JobChange.newBuilder()
+        .setState(jobState.getNumber())
+        .setWorker(job.getWorker())
+        .setDeadlineMillis(
+            job.getState() == JobRecord.State.LEASED
+                ? job.getDeadlineMillis() - state.getTransaction().getTimeOffset().getMillis()
+                : 0)
+        .setErrorCode(limitText(errorCode))
+        .setErrorMessage(limitText(errorMessage))
+        .build();
+  }
+
+  /** Without a stored change, only the job's state tells whether it has failed. */
+  static JobChange findLastJobChange(Element element) {
+    JobRecord job = element.getDetails().getJob();
+    boolean hasFailed =
+        job.getState() == JobRecord.State.FAILED || job.getState() == JobRecord.State.BACKING_OFF;
+    return job.hasLastChange()
+        ? job.getLastChange()
+        : JobChange.newBuilder()
+            .setState(hasFailed ? Job.State.FAILED_VALUE : Job.State.CREATED_VALUE)
+            .setWorker(hasFailed ? job.getWorker() : "")
+            .build();
+  }
+
+  static Job.Builder describeJob(Element element, JobChange change) {
     JobRecord job = element.getDetails().getJob();
     Job.Builder event = Job.newBuilder();
     TaskTransition transition = element.getPublicElement().getDetails().getTaskTransition();
@@ -102,17 +131,17 @@ final class EventDescriptions {
       event.setDenialReason(transition.getDenialReason());
     }
     return event
-        .setState(jobState)
+        .setStateValue(change.getState())
         .setKey(element.getKey())
         .setElementInstanceKey(element.getPublicElement().getKey())
         .setListenerEventType(job.hasListener() ? job.getListener().getEvent().name() : "")
         .setElementId(limitText(element.getNode().getId()))
         .setType(job.getType())
         .setRetries(job.getRetries())
-        .setWorker(job.getWorker())
-        .setDeadlineMillis(job.getState() == JobRecord.State.LEASED ? job.getDeadlineMillis() : 0)
-        .setErrorCode(limitText(errorCode))
-        .setErrorMessage(limitText(errorMessage))
+        .setWorker(change.getWorker())
+        .setDeadlineMillis(change.getDeadlineMillis())
+        .setErrorCode(change.getErrorCode())
+        .setErrorMessage(change.getErrorMessage())
         .putAllCustomHeaders(parseHeaders(ByteString.copyFromUtf8(element.getJobHeadersJson())));
   }
 

@@ -4,6 +4,7 @@ import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
+import io.tierflow.engine.schema.JobChange;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
@@ -26,6 +27,7 @@ public final class EventRecorder implements VariableListener {
   private final EngineHost host;
   private final PendingEvents pending;
   private final EventDescriptions descriptions;
+  private final LoopTokens loopTokens;
 
   /** A job that has ended by its worker's result, so that its deletion is no cancellation. */
   private long finishedJobKey;
@@ -35,6 +37,7 @@ public final class EventRecorder implements VariableListener {
     this.host = host;
     this.pending = new PendingEvents(state, host);
     this.descriptions = new EventDescriptions(state, legacyUserTasks);
+    this.loopTokens = new LoopTokens(state, pending);
   }
 
   /** Call it for each new element, before it gets variables. */
@@ -83,10 +86,32 @@ public final class EventRecorder implements VariableListener {
         && (jobState != Job.State.CANCELED || element.getKey() != finishedJobKey)) {
       boolean isFinished = jobState == Job.State.COMPLETED || jobState == Job.State.ERROR_THROWN;
       finishedJobKey = isFinished ? element.getKey() : finishedJobKey;
-      pending.addEvent(
-          element,
-          Event.newBuilder()
-              .setJob(EventDescriptions.describeJob(element, jobState, errorCode, message)));
+      JobChange change = descriptions.describeJobChange(element, jobState, errorCode, message);
+      addJobEvent(element, change);
+      if (!isFinished && jobState != Job.State.CREATED && jobState != Job.State.CANCELED) {
+        storeJobChange(element, change);
+      }
+    }
+  }
+
+  /** A migration ends no lease, and a job that has failed remains so. */
+  void recordJobMigration(Element element) {
+    if (hasJobEvents(element)) {
+      JobChange last = EventDescriptions.findLastJobChange(element);
+      JobChange migration = last.toBuilder().setState(Job.State.MIGRATED_VALUE).build();
+      addJobEvent(element, migration);
+      storeJobChange(element, last.getState() == Job.State.FAILED_VALUE ? last : migration);
+    }
+  }
+
+  void addJobEvent(Element element, JobChange change) {
+    pending.addEvent(
+        element, Event.newBuilder().setJob(EventDescriptions.describeJob(element, change)));
+  }
+
+  private void storeJobChange(Element element, JobChange change) {
+    if (state.getTransaction().getFeatureLevel() >= 5) {
+      element.editDetails().getJobBuilder().setLastChange(change);
     }
   }
 
@@ -119,7 +144,7 @@ public final class EventRecorder implements VariableListener {
 
   @Override
   public void onVariableSet(Element scope, String name, byte[] value) {
-    if (hasLevel(scope, Level.VARIABLES) && !(scope.getNode() instanceof Listener)) {
+    if (hasLevel(scope, Level.VARIABLES) && isRecordedVariable(scope, name)) {
       pending.addEvent(
           scope,
           Event.newBuilder().setVariable(EventDescriptions.describeVariable(scope, name, value)));
@@ -133,6 +158,7 @@ public final class EventRecorder implements VariableListener {
 
   /** Call it once, after the last step and before the state is saved. */
   public void writePages() {
+    loopTokens.updateTokens();
     pending.writePages();
   }
 
@@ -155,8 +181,8 @@ public final class EventRecorder implements VariableListener {
           element, Event.newBuilder().setInstance(Instance.newBuilder().setAction(instanceAction)));
       return;
     }
-    // The inner instances of a loop have the id of its body.
-    if (tokenDelta != 0 && !(element.getNode() instanceof MultiInstanceBody)) {
+    loopTokens.trackElement(element, action);
+    if (tokenDelta != 0 && LoopTokens.hasToken(element)) {
       pending.addTokens(element, tokenDelta);
     }
     if (hasLevel(element, Level.ELEMENTS)) {
@@ -164,6 +190,13 @@ public final class EventRecorder implements VariableListener {
           element,
           Event.newBuilder().setElement(EventDescriptions.describeElement(element, action)));
     }
+  }
+
+  /** A loop's output collection is recorded once, in the scope that gets it at the loop's end. */
+  public static boolean isRecordedVariable(Element scope, String name) {
+    return scope.getNode() instanceof MultiInstanceBody body
+        ? !name.equals(body.getLoop().outputCollection())
+        : !(scope.getNode() instanceof Listener);
   }
 
   public static boolean hasJobEvents(Element element) {

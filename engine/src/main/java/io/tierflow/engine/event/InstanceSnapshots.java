@@ -5,7 +5,6 @@ import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
-import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.WorkflowState;
@@ -14,12 +13,9 @@ import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.VariableSelection;
 import io.tierflow.protocol.event.Element.Action;
-import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Incident;
-import io.tierflow.protocol.event.Job;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.UserTask;
-import io.tierflow.protocol.event.Variable;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,8 +32,19 @@ import org.jspecify.annotations.Nullable;
  * its parent. The sums of a called process thus stay right if the walk reaches it late, or never.
  */
 public final class InstanceSnapshots {
-  /** The values of a scope beyond this size are reported as truncated to nothing. */
+  /** The variables of a scope beyond this size follow in the next transaction. */
   private static final int MAX_SCOPE_BYTES = 4 << 20;
+
+  /**
+   * What the next transaction of a snapshot does. It is not stored, because a snapshot whose task
+   * is lost begins again.
+   *
+   * @param variableNames the variables of {@code scopeKey} that precede the rest of the walk
+   */
+  public record Progress(boolean isFirst, long scopeKey, List<String> variableNames) {
+    public static final Progress START = new Progress(true, 0, List.of());
+    private static final Progress WALK = new Progress(false, 0, List.of());
+  }
 
   private final WorkflowState state;
   private final EventRecorder recorder;
@@ -58,37 +65,53 @@ public final class InstanceSnapshots {
   }
 
   /**
-   * Begins a snapshot, or continues the last one. Returns whether it is complete. It must precede
+   * Begins a snapshot, or continues the last one. Returns null if it is complete. It must precede
    * all other changes of the transaction.
    */
-  public boolean advanceSnapshot(InstanceRef ref, boolean isFirst) {
+  public @Nullable Progress advanceSnapshot(InstanceRef ref, Progress progress) {
     Instance instance = state.findInstance(ref);
     if (instance == null || instance.getElementCount() == 0 || !instance.getRoot().isLive()) {
-      return true;
+      return null;
     }
+    if (progress.variableNames().isEmpty()) {
+      return advanceWalk(instance, progress.isFirst());
+    }
+    Element scope = instance.findElement(progress.scopeKey());
+    if (scope == null || scope.getState() == ElementState.ENDED) {
+      return Progress.WALK;
+    }
+    recorder.getPendingEvents().setSnapshot(true);
+    Progress remaining =
+        recordVariables(scope, scope.getVariables().selectVisible(progress.variableNames()));
+    recorder.getPendingEvents().setSnapshot(false);
+    return remaining;
+  }
+
+  private @Nullable Progress advanceWalk(Instance instance, boolean isFirst) {
     InstanceAttributes.Builder attributes = instance.editAttributes();
     if (instance.getHistoryLevel() == 0) {
       recorder.assignLevel(instance.getRoot());
     }
     long positionKey = attributes.getSnapshotPositionKey();
     if (instance.getHistoryLevel() == 0 || (!isFirst && positionKey == 0)) {
-      return true;
+      return null;
     }
     Element next = isFirst ? instance.getRoot() : findNext(instance.findElement(positionKey));
     List<Element> visited = new ArrayList<>();
+    Progress remaining = Progress.WALK;
     WorkBudget budget = state.getBudget();
     recorder.getPendingEvents().setSnapshot(true);
     do {
       budget.chargeStep();
       if (next != null) {
         if (needsVisit(next, isFirst)) {
-          recordElement(next);
+          remaining = recordElement(next);
           visited.add(next);
         }
         positionKey = next.getKey();
         next = findNext(next);
       }
-    } while (next != null && budget.allowsStep());
+    } while (next != null && remaining.variableNames().isEmpty() && budget.allowsStep());
     recorder.getPendingEvents().setSnapshot(false);
     if (isFirst && (next != null || attributes.getSnapshotKey() != 0)) {
       attributes.setSnapshotKey(state.getTransaction().generateKey());
@@ -97,7 +120,7 @@ public final class InstanceSnapshots {
       visited.forEach(element -> element.editDetails().setSnapshotKey(attributes.getSnapshotKey()));
     }
     attributes.setSnapshotPositionKey(next == null ? 0 : positionKey);
-    return next == null;
+    return next == null && remaining.variableNames().isEmpty() ? null : remaining;
   }
 
   /** A process that has ended gets no reset, so its remaining elements keep their marks. */
@@ -119,17 +142,14 @@ public final class InstanceSnapshots {
   }
 
   /** A terminated element counts until its end is recorded, which its removal does. */
-  private void recordElement(Element element) {
+  private Progress recordElement(Element element) {
     if (element.getState() == ElementState.ENDED) {
-      return;
+      return Progress.WALK;
     }
     recorder.recordTransition(
         element, io.tierflow.protocol.event.Instance.Action.STARTED, Action.ACTIVATED, 1);
-    if (element.getDetails().hasJob()) {
-      JobRecord.State jobState = element.getDetails().getJob().getState();
-      boolean hasFailed =
-          jobState == JobRecord.State.FAILED || jobState == JobRecord.State.BACKING_OFF;
-      recorder.recordJob(element, hasFailed ? Job.State.FAILED : Job.State.CREATED);
+    if (element.getDetails().hasJob() && EventRecorder.hasJobEvents(element)) {
+      recorder.addJobEvent(element, EventDescriptions.findLastJobChange(element));
     }
     if (element.getDetails().getIncidentKey() != 0) {
       recorder.recordIncident(element, Incident.State.ACTIVE);
@@ -137,22 +157,23 @@ public final class InstanceSnapshots {
     if (element.getDetails().getUserTask()) {
       recorder.recordUserTask(element, UserTask.State.CREATED);
     }
-    if (EventRecorder.hasLevel(element, Level.VARIABLES)) {
-      recordVariables(element);
-    }
+    return EventRecorder.hasLevel(element, Level.VARIABLES)
+        ? recordVariables(element, element.getVariables().selectLocal())
+        : Progress.WALK;
   }
 
-  private void recordVariables(Element scope) {
-    VariableSelection selection = scope.getVariables().selectLocal();
-    Set<String> omittedNames = new LinkedHashSet<>(selection.getNames());
-    for (JsonVariable variable : selection.loadFitting(MAX_SCOPE_BYTES)) {
-      omittedNames.remove(variable.name());
+  private Progress recordVariables(Element scope, VariableSelection selection) {
+    Set<String> remainingNames = new LinkedHashSet<>(selection.getNames());
+    List<JsonVariable> variables = selection.loadFitting(MAX_SCOPE_BYTES);
+    if (variables.isEmpty() && !remainingNames.isEmpty()) {
+      // Each value alone exceeds MAX_SCOPE_BYTES.
+      List<String> firstName = List.of(remainingNames.iterator().next());
+      variables = scope.getVariables().selectVisible(firstName).loadAll(Integer.MAX_VALUE);
+    }
+    for (JsonVariable variable : variables) {
+      remainingNames.remove(variable.name());
       recorder.onVariableSet(scope, variable.name(), variable.value());
     }
-    for (String name : omittedNames) {
-      Variable.Builder variable =
-          Variable.newBuilder().setScopeKey(scope.getKey()).setName(name).setIsTruncated(true);
-      recorder.getPendingEvents().addEvent(scope, Event.newBuilder().setVariable(variable));
-    }
+    return new Progress(false, scope.getKey(), List.copyOf(remainingNames));
   }
 }

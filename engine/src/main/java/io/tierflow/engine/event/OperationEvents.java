@@ -2,14 +2,12 @@ package io.tierflow.engine.event;
 
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.Listener;
-import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.event.Element.Action;
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Incident;
 import io.tierflow.protocol.event.Instance;
-import io.tierflow.protocol.event.Job;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.Operation;
 import io.tierflow.protocol.event.UserTask;
@@ -48,14 +46,15 @@ public final class OperationEvents {
     recorder.recordTransition(element, Instance.Action.MIGRATED, Action.MIGRATED, 0);
     if (EventRecorder.hasLevel(element, Level.INSTANCES)
         && !element.isProcess()
-        && !(sourceNode instanceof MultiInstanceBody || sourceNode instanceof Listener)
+        && !(sourceNode instanceof Listener)
+        && LoopTokens.hasToken(element)
         && !sourceNode.getId().equals(element.getNode().getId())
         && EventRecorder.isCounted(element)) {
       recorder.getPendingEvents().addTokens(element.getProcess(), sourceNode, -1);
       recorder.getPendingEvents().addTokens(element, 1);
     }
     if (element.getDetails().hasJob()) {
-      recorder.recordJob(element, Job.State.MIGRATED);
+      recorder.recordJobMigration(element);
     }
     if (element.hasIncident()) {
       recorder.recordIncident(element, Incident.State.ACTIVE);

@@ -113,7 +113,12 @@ final class JobCommands {
       String message =
           "Expected to throw an error event with the code '%s' with message '%s', but it was not caught"
               .formatted(command.getErrorCode(), command.getErrorMessage());
-      execution.getJobs().failJob(element, ErrorType.UNHANDLED_ERROR_EVENT, message);
+      execution
+          .getJobs()
+          .failJob(element, ErrorType.UNHANDLED_ERROR_EVENT, command.getErrorCode(), message);
+    } else if (!element.isLive()) {
+      // The removal of a large scope takes later transactions, which would record a cancellation.
+      execution.getJobs().deleteJob(element);
     }
     return OK;
   }

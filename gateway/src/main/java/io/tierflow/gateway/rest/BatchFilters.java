@@ -98,6 +98,10 @@ public final class BatchFilters {
       String name =
           Checks.requireName(
               "The name of a variable in the filter", variable.markAsFilter().takeString("name"));
+      Checks.requireCondition(
+          parsed.getVariablesList().stream()
+              .noneMatch(other -> other.getVariableName().equals(name)),
+          "filter.variables repeats a name. Put all of its operators into one value");
       Checks.requireCondition(variable.hasField("value"), "A variable in the filter needs a value");
       parsed.addAllVariables(
           takeConditions(

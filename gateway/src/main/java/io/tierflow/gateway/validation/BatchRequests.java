@@ -44,6 +44,7 @@ public final class BatchRequests {
         conditions.size() + definition.getFilter().getAlternativesCount() <= MAX_CONDITION_COUNT,
         "A filter is limited to " + MAX_CONDITION_COUNT + " conditions");
     conditions.forEach(BatchRequests::checkCondition);
+    checkNegations(definition.getFilter(), definition.hasResolveWithRetries());
     switch (definition.getOperationCase()) {
       case CANCEL -> {}
       case RESOLVE_WITH_RETRIES ->
@@ -62,6 +63,37 @@ public final class BatchRequests {
   private static void addConditions(InstanceFilter filter, List<FilterCondition> conditions) {
     conditions.addAll(filter.getConditionsList());
     conditions.addAll(filter.getVariablesList());
+  }
+
+  /**
+   * In a search, a negation alone also selects the instances without an incident or without the
+   * variable. In a batch of version 0.4.0 it did not, so neither meaning is safe to assume.
+   *
+   * @param hasIncidentItems whether the batch selects incidents, which all have an error
+   */
+  private static void checkNegations(InstanceFilter filter, boolean hasIncidentItems) {
+    List<FilterCondition> conditions = new ArrayList<>();
+    addConditions(filter, conditions);
+    for (FilterCondition negation : conditions) {
+      boolean isAmbiguous =
+          switch (negation.getField()) {
+            case VARIABLE -> true;
+            case ERROR_TYPE, ERROR_MESSAGE -> !hasIncidentItems;
+            default -> false;
+          };
+      Checks.requireCondition(
+          !isAmbiguous
+              || negation.getOperator() != FilterCondition.Operator.NOT_IN
+              || conditions.stream()
+                  .anyMatch(other ->
+                      other.getOperator() != FilterCondition.Operator.NOT_IN
+                          && other.getOperator() != FilterCondition.Operator.IS_ABSENT
+                          && other.getField() == negation.getField()
+                          && other.getVariableName().equals(negation.getVariableName())),
+          "The filter's condition on %s has $neq or $notIn, but does not require a value. Add \"$exists\": true to it, and use $or with \"$exists\": false to include the instances without a value"
+              .formatted(negation.getField()));
+    }
+    filter.getAlternativesList().forEach(other -> checkNegations(other, hasIncidentItems));
   }
 
   private static void checkCondition(FilterCondition condition) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.gateway.call.IdempotencyKeys;
+import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.protocol.schema.BatchChange;
+import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.InstanceFilter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,24 @@ class BatchSelectionTest {
     assertThat(parseFilter("{'variables':[],'tags':[]," + clientFields + "}"))
         .isEqualTo(parseFilter("{" + plainFields + "}"))
         .isNotEqualTo(parseFilter("{}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'errorMessage':{'$neq':'a'}}",
+        "{'$or':[{'errorType':{'$notIn':['a'],'$exists':false}}]}",
+        "{'variables':[{'name':'a','value':{'$neq':'1'}},{'name':'b','value':'1'}]}",
+        "{'variables':[{'name':'a','value':'1'},{'name':'a','value':'2'}]}"
+      })
+  void refusesAConditionThatASearchWouldApplyDifferently(String filter) {
+    assertThatThrownBy(() ->
+            BatchRequests.checkDefinition(
+                BatchDefinition.newBuilder()
+                    .setCancel(true)
+                    .setFilter(parseFilter(filter))
+                    .build()))
+        .isInstanceOf(InvalidRequestException.class);
   }
 
   @Test

@@ -88,6 +88,7 @@ public final class IndexSink implements EventSink {
     Schema.createAddedTables(database, session);
     RowChecksums.prepareTables(session, version == 0 ? 0 : 1);
     writerEpoch = tables.getStatus().getNumber(WRITER_EPOCH);
+    tables.recountAfterOlderWriter(writerEpoch);
     positions.loadPositions(session);
     commitTransaction();
   }

@@ -199,11 +199,14 @@ final class Projection {
         .setNumberIf(END_TIME, hasEnded, event.getTimeMillis())
         .setNumber(LEVEL, instance.getLevelValue())
         .setNumber(IS_HISTORY_CUT, hasMissedEvents ? 1 : row.getNumber(IS_HISTORY_CUT))
-        .setText(CORRELATION_KEY, instance.getCorrelationKey())
         .setText(BUSINESS_ID, instance.getBusinessId())
         .setText(TAGS, StoredText.encodeList(instance.getTagsList()))
         .setOptionalKey(PARENT_INSTANCE_KEY, instance.getParentInstanceKey())
         .setOptionalKey(PARENT_ELEMENT_INSTANCE_KEY, instance.getParentElementInstanceKey());
+    // An instance that precedes feature level 5 can have lost its main key at its end.
+    if (!hasEnded || oldRow == null) {
+      row.setText(CORRELATION_KEY, instance.getCorrelationKey());
+    }
     rows.getOrCreateRow(Table.DEFINITION, Tables.createId(event.getDefinitionKey()))
         .setText(PROCESS_ID, event.getProcessId())
         .setNumber(VERSION, instance.getDefinitionVersion())
@@ -244,6 +247,13 @@ final class Projection {
   private static void applyJob(Row row, Event event) {
     Job job = event.getJob();
     Job.State state = job.getState();
+    if (state == Job.State.MIGRATED
+        && !event.getIsSnapshot()
+        && row.getText(STATE).equals(Job.State.FAILED.name())) {
+      // The job still waits for its backoff or its incident, and keeps its error.
+      row.setNumber(UPDATE_TIME, event.getTimeMillis()).setText(ELEMENT_ID, job.getElementId());
+      return;
+    }
     boolean hasEnded =
         state == Job.State.COMPLETED
             || state == Job.State.CANCELED

@@ -38,6 +38,9 @@ final class Tables {
 
   private static final int ROWS_PER_DELETION = 1024;
 
+  private static final String IS_COUNTED =
+      "state <> 'ACTIVE' AND type <> '" + Table.LOOP_BODY_TYPE + "'";
+
   @FunctionalInterface
   interface ChunkChange {
     void changeChunk(List<Row> chunk) throws SQLException;
@@ -177,12 +180,48 @@ final class Tables {
   }
 
   private void countElement(Row element, int sign) throws SQLException {
-    if (!element.getText(STATE).equals(ACTIVE)) {
+    if (!element.getText(STATE).equals(ACTIVE)
+        && !element.getText(Column.TYPE).equals(Table.LOOP_BODY_TYPE)) {
       getEndedTotal(
               element.getNumber(DEFINITION_KEY),
               element.getText(ELEMENT_ID),
               findInstance(element.getOwnerKey()))
           .addNumber(getEndedColumn(element.getText(STATE)), sign);
+    }
+  }
+
+  /**
+   * Version 0.4.0 counts the bodies of loops, and can write again after a rollback. So each later
+   * writer leaves its epoch in an empty total of the definition 0, and counts the ended elements
+   * again unless the previous writer has left one.
+   */
+  void recountAfterOlderWriter(long writerEpoch) throws SQLException {
+    Sql deletion = Sql.formatSql("DELETE FROM %s", Table.ENDED_ELEMENT_TOTAL);
+    Sql lastEpoch =
+        Sql.formatSql(
+            "SELECT max(group_hash) FROM %s WHERE definition_key = 0", Table.ENDED_ELEMENT_TOTAL);
+    if (session.queryNumber(lastEpoch, Long.MIN_VALUE) == writerEpoch - 1) {
+      session.executeUpdate(Sql.formatSql("%s WHERE definition_key = 0", deletion));
+    } else {
+      session.executeUpdate(deletion);
+      countEndedElements();
+    }
+    rows.getOrCreateRow(Table.ENDED_ELEMENT_TOTAL, new RowId(0, writerEpoch));
+  }
+
+  private void countEndedElements() throws SQLException {
+    Sql query =
+        Sql.formatSql(
+            "SELECT ended.definition_key, element_id, ended.state, coalesce(owner.state, ''), count(*) FROM (SELECT * FROM %s WHERE %s) AS ended LEFT JOIN %s AS owner USING (instance_key) GROUP BY 1, 2, 3, 4",
+            Table.ELEMENT, IS_COUNTED, Table.INSTANCE);
+    for (List<@Nullable Object> group : session.queryValues(query)) {
+      getEndedTotal(
+              (Long) requireNonNull(group.get(0)),
+              (String) requireNonNull(group.get(1)),
+              (String) requireNonNull(group.get(3)))
+          .addNumber(
+              getEndedColumn((String) requireNonNull(group.get(2))),
+              (Long) requireNonNull(group.get(4)));
     }
   }
 
@@ -193,8 +232,8 @@ final class Tables {
     }
     Sql query =
         Sql.formatSql(
-            "SELECT definition_key, element_id, state, count(*) FROM %s WHERE %s AND state <> 'ACTIVE' GROUP BY 1, 2, 3",
-            Table.ELEMENT, Sql.createSql("instance_key = ?", oldInstance.getKey()));
+            "SELECT definition_key, element_id, state, count(*) FROM %s WHERE %s AND %s GROUP BY 1, 2, 3",
+            Table.ELEMENT, Sql.createSql("instance_key = ?", oldInstance.getKey()), IS_COUNTED);
     for (List<@Nullable Object> group : session.queryValues(query)) {
       long definitionKey = (Long) requireNonNull(group.get(0));
       String elementId = (String) requireNonNull(group.get(1));
@@ -210,7 +249,11 @@ final class Tables {
    */
   private Row getEndedTotal(long definitionKey, String elementId, @Nullable Row instance)
       throws SQLException {
-    String state = instance == null ? "" : instance.getText(STATE);
+    return getEndedTotal(definitionKey, elementId, instance == null ? "" : instance.getText(STATE));
+  }
+
+  private Row getEndedTotal(long definitionKey, String elementId, String state)
+      throws SQLException {
     return rows.getOrCreateRow(
             Table.ENDED_ELEMENT_TOTAL,
             new RowId(definitionKey, StoredText.hashText(state + " " + elementId)))

@@ -22,6 +22,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -69,6 +70,13 @@ final class Comparisons {
     });
     requireCondition(!operators.isEmpty(), path + " needs an operator other than an empty list");
     return new RequestObject(path, operators);
+  }
+
+  /** Returns whether an absent value satisfies all operators of {@code condition}. */
+  static boolean acceptsAbsence(String path, JsonNode condition) {
+    RequestObject operators = parseOperators(path, condition);
+    return !Boolean.TRUE.equals(operators.takeBoolean("$exists"))
+        && Set.of("$neq", "$notIn").containsAll(operators.getUnreadNames());
   }
 
   Sql compareField(Field field, String path, JsonNode condition) {

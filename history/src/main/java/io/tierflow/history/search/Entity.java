@@ -161,6 +161,17 @@ public enum Entity {
       createField("targetProcessDefinitionKey", KEY, Column.TARGET_DEFINITION_KEY),
       createField("renamedElementIds", MAP, Column.RENAMED_ELEMENT_IDS));
 
+  /**
+   * An element with a job has a key from an earlier block, so it would precede the elements of its
+   * transaction that led to it. No element of that transaction follows from one that waits.
+   */
+  static final Field IS_WAITING_TASK =
+      createFlag(
+          "isWaitingTask",
+          "type IN ('SERVICE_TASK', 'SEND_TASK', 'SCRIPT_TASK', 'BUSINESS_RULE_TASK')"
+              + " AND (end_time IS NULL OR end_time > activation_time)",
+          null);
+
   private final Table table;
   private final Level level;
   private final List<Field> fields;
@@ -192,6 +203,13 @@ public enum Entity {
 
   List<Field> getFields() {
     return fields;
+  }
+
+  /** Returns {@link #getFields}, and then those that only an order uses. */
+  List<Field> getSelectedFields() {
+    return this == ELEMENT_INSTANCE
+        ? Stream.concat(fields.stream(), Stream.of(IS_WAITING_TASK)).toList()
+        : fields;
   }
 
   /** Returns the fields of the primary key, which end the order of every search. */

@@ -36,6 +36,11 @@ record Filter(List<Condition> conditions, Level level) {
       return columns != null && allowedColumns.containsAll(columns);
     }
 
+    Condition addAlternative(Condition other) {
+      Sql either = Sql.joinWithOr(List.of(test, other.test));
+      return new Condition(either, either, null, null, false, null);
+    }
+
     Condition negateCondition() {
       return new Condition(
           Sql.formatSql("NOT (%s)", test),

@@ -14,12 +14,27 @@ import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the filter of one search. It refuses every property that it does not apply. */
 final class FilterParser {
   private static final Sql IS_ACTIVE = createSql("state = 'ACTIVE'");
+  private static final Sql HAS_BATCH = createSql("batch_key IS NOT NULL");
+
+  /** A running instance has only the variables of its active scopes, and an ended one all. */
+  private static final Sql IS_CURRENT =
+      formatSql(
+          """
+          (related.scope_key = related.instance_key
+            OR EXISTS (SELECT 1 FROM %s AS scope WHERE scope.instance_key = related.instance_key
+              AND scope.element_instance_key = related.scope_key AND scope.end_time IS NULL)
+            OR EXISTS (SELECT 1 FROM %s AS owner WHERE owner.instance_key = related.instance_key
+              AND owner.state <> 'ACTIVE'))\
+          """,
+          Table.ELEMENT, Table.INSTANCE);
 
   private final Entity entity;
   private final Database database;
@@ -97,18 +112,27 @@ final class FilterParser {
   }
 
   private void addInstanceRelations(RequestObject filter, List<Condition> conditions) {
-    addElement(filter, conditions);
+    boolean acceptsNoIncident = acceptsAbsence(filter, "errorMessage");
+    Sql message = takeComparison(filter, "errorMessage", Entity.INCIDENT, "errorMessage");
+    addElement(filter, acceptsNoIncident ? null : message, conditions);
+    if (message != null && acceptsNoIncident) {
+      conditions.add(
+          allowAbsence(
+              requireRow(Entity.INCIDENT, List.of(IS_ACTIVE, message)),
+              requireRow(Entity.INCIDENT, List.of(IS_ACTIVE))));
+    }
     for (RequestObject variable : filter.takeObjects("variables")) {
       conditions.add(requireVariable(variable, Column.INSTANCE_KEY, Column.INSTANCE_KEY));
     }
-    Sql message = takeComparison(filter, "errorMessage", Entity.INCIDENT, "errorMessage");
-    if (message != null) {
-      conditions.add(requireRow(Entity.INCIDENT, List.of(IS_ACTIVE, message)));
-    }
     for (String name : List.of("batchOperationKey", "batchOperationId")) {
+      boolean acceptsNoBatch = acceptsAbsence(filter, name);
       Sql batch = takeComparison(filter, name, Entity.OPERATION, "batchOperationKey");
       if (batch != null) {
-        conditions.add(requireRow(Entity.OPERATION, List.of(batch)));
+        Condition exists = requireRow(Entity.OPERATION, List.of(HAS_BATCH, batch));
+        conditions.add(
+            acceptsNoBatch
+                ? allowAbsence(exists, requireRow(Entity.OPERATION, List.of(HAS_BATCH)))
+                : exists);
       }
     }
     Boolean hasRetriesLeft = filter.takeBoolean("hasRetriesLeft");
@@ -120,19 +144,36 @@ final class FilterParser {
     }
   }
 
+  private static boolean acceptsAbsence(RequestObject filter, String name) {
+    JsonNode condition = filter.peekValue(name);
+    return condition != null && Comparisons.acceptsAbsence(filter.getPath(name), condition);
+  }
+
+  /** The value of an item without any related row is absent. */
+  private static Condition allowAbsence(Condition hasMatchingRow, Condition hasAnyRow) {
+    return hasAnyRow.negateCondition().addAlternative(hasMatchingRow);
+  }
+
   /**
-   * One element instance must satisfy all three properties. Tokens and incidents answer the two
-   * common cases, which therefore work at every level.
+   * One element instance must satisfy all three properties, and its incident {@code message}.
+   * Tokens and incidents answer the common cases, which therefore work at every level.
    */
-  private void addElement(RequestObject filter, List<Condition> conditions) {
+  private void addElement(RequestObject filter, @Nullable Sql message, List<Condition> conditions) {
     String onlyId = findOnlyValue(filter, "elementId");
     boolean isActive = "ACTIVE".equals(findOnlyValue(filter, "elementInstanceState"));
     Sql id = takeComparison(filter, "elementId", Entity.ELEMENT_INSTANCE, "elementId");
     Sql state = takeComparison(filter, "elementInstanceState", Entity.ELEMENT_INSTANCE, "state");
     Boolean hasIncident = filter.takeBoolean("hasElementInstanceIncident");
     Sql idTest = id == null ? Sql.TRUE : id;
-    if (Boolean.TRUE.equals(hasIncident) && (isActive || state == null)) {
-      conditions.add(requireRow(Entity.INCIDENT, List.of(idTest, IS_ACTIVE)));
+    if (message != null || Boolean.TRUE.equals(hasIncident)) {
+      // An open incident has the state of its element, in a column of the same name.
+      Sql excluded = Boolean.FALSE.equals(hasIncident) ? createSql("FALSE") : null;
+      conditions.add(
+          requireRow(
+              Entity.INCIDENT,
+              Stream.of(id, IS_ACTIVE, state, message, excluded)
+                  .filter(Objects::nonNull)
+                  .toList()));
     } else if (isActive && hasIncident == null) {
       Sql test =
           formatSql(
@@ -177,15 +218,16 @@ final class FilterParser {
     JsonNode value = variable.takeRequiredValue("value");
     variable.rejectUnreadValues();
     Sql valueTest = comparisons.compareField(getField(Entity.VARIABLE, "value"), path, value);
-    RequestObject operators = Comparisons.parseOperators(path, value);
-    // No row has a null value, so this asks for the absence of the variable.
-    boolean isAbsent =
-        operators.getUnreadNames().size() == 1
-            && Boolean.FALSE.equals(operators.takeBoolean("$exists"));
     raiseLevel(Entity.VARIABLE);
-    Sql test = isAbsent ? nameTest : Sql.joinWithAnd(List.of(nameTest, valueTest));
-    Condition exists = createRelation(Table.VARIABLE.toString(), column, itemColumn, test, null);
-    return isAbsent ? exists.negateCondition() : exists;
+    Sql isVisible =
+        column == Column.SCOPE_KEY ? nameTest : Sql.joinWithAnd(List.of(nameTest, IS_CURRENT));
+    String table = Table.VARIABLE.toString();
+    Condition exists =
+        createRelation(
+            table, column, itemColumn, Sql.joinWithAnd(List.of(valueTest, isVisible)), null);
+    return Comparisons.acceptsAbsence(path, value)
+        ? allowAbsence(exists, createRelation(table, column, itemColumn, isVisible, null))
+        : exists;
   }
 
   private @Nullable Sql takeComparison(
@@ -219,7 +261,7 @@ final class FilterParser {
   /** Returns the condition that a row of {@code table} belongs to the item and passes the test. */
   private Condition createRelation(
       String table, Column column, Column itemColumn, Sql test, @Nullable String activeElementId) {
-    Sql candidates = formatSql("%s WHERE %s", table, test);
+    Sql candidates = formatSql("%s AS related WHERE %s", table, test);
     return new Condition(
         formatSql(
             "EXISTS (SELECT 1 FROM %s AS related WHERE related.%s = item.%s AND %s)",

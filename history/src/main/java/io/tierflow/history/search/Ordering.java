@@ -11,6 +11,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Sql;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -45,6 +46,10 @@ final class Ordering {
     }
     // In the direction of the last field, so that one scan of an index gives the whole order.
     for (Field field : entity.getKeyFields()) {
+      if (field.column() == Column.ELEMENT_INSTANCE_KEY
+          && terms.stream().anyMatch(term -> term.field.column() == Column.ACTIVATION_TIME)) {
+        addTerm(Entity.IS_WAITING_TASK, isDescending);
+      }
       addTerm(field, isDescending);
     }
   }
@@ -85,7 +90,7 @@ final class Ordering {
   String encodeCursor(List<@Nullable Object> row) {
     ArrayNode values = JsonNodeFactory.instance.arrayNode().add(describeOrder());
     for (Term term : terms) {
-      switch (row.get(entity.getFields().indexOf(term.field))) {
+      switch (row.get(entity.getSelectedFields().indexOf(term.field))) {
         case null -> values.addNull();
         case Long number -> values.add(number);
         case Object text -> values.add((String) text);

@@ -145,7 +145,7 @@ final class Pages {
   private static Sql selectItems(Entity entity, Sql source, Sql condition) {
     // ORDER BY prefers the names of results to those of columns, so none may be equal.
     String values =
-        entity.getFields().stream()
+        entity.getSelectedFields().stream()
             .map(field -> field.selectValue() + " AS result_" + field.name())
             .collect(joining(", "));
     return formatSql("SELECT %s FROM %s AS item WHERE %s", values, source, condition);
@@ -153,7 +153,7 @@ final class Pages {
 
   static ObjectNode describeItem(Entity entity, List<@Nullable Object> row) {
     ObjectNode item = JsonNodeFactory.instance.objectNode();
-    for (int index = 0; index < row.size(); index++) {
+    for (int index = 0; index < entity.getFields().size(); index++) {
       entity.getFields().get(index).putValue(item, row.get(index));
     }
     return item;

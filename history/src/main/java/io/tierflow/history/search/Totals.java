@@ -87,8 +87,8 @@ final class Totals {
                 "completed_count, terminated_count, 0 FROM %s AS item WHERE %s AND %s",
                 Table.ENDED_ELEMENT_TOTAL, scope, filter.toSql())
             : formatSql(
-                "CASE state WHEN 'COMPLETED' THEN 1 ELSE 0 END, CASE state WHEN 'TERMINATED' THEN 1 ELSE 0 END, 0 FROM %s AS counted WHERE %s",
-                Table.ELEMENT, rowTest);
+                "CASE state WHEN 'COMPLETED' THEN 1 ELSE 0 END, CASE state WHEN 'TERMINATED' THEN 1 ELSE 0 END, 0 FROM %s AS counted WHERE type <> '%s' AND %s",
+                Table.ELEMENT, Table.LOOP_BODY_TYPE, rowTest);
     Sql query =
         formatSql(
             """

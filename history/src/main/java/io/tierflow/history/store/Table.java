@@ -214,6 +214,9 @@ public enum Table {
   /** A view with one row for each active element of each instance. */
   public static final String TOKEN_VIEW = "history_token";
 
+  /** The statistics omit such an ended element, because its inner instances have the same id. */
+  public static final String LOOP_BODY_TYPE = "MULTI_INSTANCE_BODY";
+
   private final String sqlName = "history_" + name().toLowerCase(Locale.ROOT);
   private final List<Column> keyColumns;
   private final List<Column> columns;

@@ -134,7 +134,11 @@ final class HistoryModel {
         .putIfAbsent("startDate", MAPPER.valueToTree(formatTime(true, event.getTimeMillis())));
   }
 
-  private void applyJob(Event event, Job job) {
+  private void applyJob(Event event, Job change) {
+    boolean remainsFailed =
+        change.getState() == Job.State.MIGRATED
+            && hasText(findItem(Entity.JOB, change.getKey()), "state", "FAILED");
+    Job job = remainsFailed ? change.toBuilder().setState(Job.State.FAILED).build() : change;
     boolean hasEnded = job.getStateValue() >= Job.State.ERROR_THROWN_VALUE;
     ObjectNode item =
         updateItem(Entity.JOB, "jobKey", job.getKey(), event)

@@ -171,6 +171,29 @@ public abstract class IndexContract {
         .hasMessageContaining("no process instance");
   }
 
+  /** Version 0.4.0 counts the bodies of loops, and increments the epoch without leaving it. */
+  @Test
+  void countsEndedElementsAgainAfterAnOlderWriter() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.runCheckpoints(12);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    try (Session session = new Session(database.openWriter())) {
+      session.executeUpdate(
+          Sql.formatSql("UPDATE %s SET writer_epoch = writer_epoch + 1", Table.STATUS));
+      session.executeUpdate(
+          Sql.formatSql(
+              "UPDATE %s SET completed_count = completed_count + 1 WHERE definition_key > 0",
+              Table.ENDED_ELEMENT_TOTAL));
+      session.commitTransaction();
+    }
+
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, new Random(2));
+
+    assertHasAllEvents(cluster);
+    assertCountsEqualItems();
+  }
+
   private HistoryModel copyRandomRun() throws Exception {
     FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
     cluster.runCheckpoints(16);

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Arrays;
@@ -39,6 +40,13 @@ record ModelSearches(HistoryModel model) {
     order =
         order
             .thenComparing(compareBy(INSTANCE_KEY, isDescending))
+            .thenComparing(
+                item ->
+                    entity == Entity.ELEMENT_INSTANCE
+                        && request.path("sort").findValuesAsText("field").contains("startDate")
+                        && hasText(item, "type", "SERVICE_TASK")
+                        && !item.get("startDate").equals(item.get("endDate")),
+                isDescending ? Comparator.reverseOrder() : Comparator.<Boolean>naturalOrder())
             .thenComparing(compareBy(KEY_NAMES.get(entity), isDescending));
     return model
         .findItems(entity, item -> matchesFilter(entity, item, request.path("filter")))
@@ -59,7 +67,10 @@ record ModelSearches(HistoryModel model) {
           findChildren(
               Entity.ELEMENT_INSTANCE,
               instance,
-              item -> hasText(item, scopeName, key) && !hasText(item, "state", "ACTIVE"))) {
+              item ->
+                  hasText(item, scopeName, key)
+                      && !hasText(item, "state", "ACTIVE")
+                      && !hasText(item, "type", "MULTI_INSTANCE_BODY"))) {
         addCount(
             counts,
             element.get("elementId").asText(),
@@ -121,15 +132,15 @@ record ModelSearches(HistoryModel model) {
     JsonNode condition = filter.get(name);
     return switch (name) {
       case "errorMessage" ->
-          hasChild(
-              Entity.INCIDENT,
-              instance,
-              item ->
-                  hasText(item, "state", "ACTIVE")
-                      && matchesValue(name, item.get(name), condition));
+          matchesAny(
+              findChildren(Entity.INCIDENT, instance, item -> hasText(item, "state", "ACTIVE")),
+              name,
+              condition);
       case "batchOperationKey" ->
-          hasChild(
-              Entity.OPERATION, instance, item -> matchesValue(name, item.get(name), condition));
+          matchesAny(
+              findChildren(Entity.OPERATION, instance, item -> !item.get(name).isNull()),
+              name,
+              condition);
       case "hasRetriesLeft" ->
           condition.asBoolean()
               == hasChild(
@@ -138,7 +149,26 @@ record ModelSearches(HistoryModel model) {
     };
   }
 
+  /** Without an item, the value is absent. */
+  private static boolean matchesAny(List<ObjectNode> items, String name, JsonNode condition) {
+    return items.isEmpty()
+        ? matchesValue(name, NullNode.getInstance(), condition)
+        : items.stream().anyMatch(item -> matchesValue(name, item.get(name), condition));
+  }
+
   private boolean matchesElement(JsonNode instance, JsonNode filter) {
+    JsonNode message = filter.get("errorMessage");
+    if (!matchesValue("", NullNode.getInstance(), message)) {
+      return hasChild(
+          Entity.INCIDENT,
+          instance,
+          incident ->
+              hasText(incident, "state", "ACTIVE")
+                  && matchesValue("", incident.get("errorMessage"), message)
+                  && matchesValue("", incident.get("elementId"), filter.get("elementId"))
+                  && matchesValue("", incident.get("state"), filter.get("elementInstanceState"))
+                  && filter.path("hasElementInstanceIncident").asBoolean(true));
+    }
     if (filter.path("elementInstanceState").asText().equals("ACTIVE")
         && !filter.has("hasElementInstanceIncident")) {
       return model.getTokens(instance).keySet().stream()
@@ -156,19 +186,23 @@ record ModelSearches(HistoryModel model) {
 
   private boolean hasVariables(JsonNode item, JsonNode scopeKey, JsonNode conditions) {
     for (JsonNode condition : conditions) {
-      JsonNode value = condition.get("value");
-      boolean isAbsent =
-          value.size() == 1 && value.has("$exists") && !value.get("$exists").asBoolean();
       Predicate<JsonNode> test =
           variable ->
-              matchesValue("", variable.get("scopeKey"), scopeKey)
-                  && variable.get("name").equals(condition.get("name"))
-                  && (isAbsent || matchesValue("", variable.get("value"), value));
-      if (hasChild(Entity.VARIABLE, item, test) == isAbsent) {
+              variable.get("name").equals(condition.get("name"))
+                  && (scopeKey == null
+                      ? isCurrent(item, variable.get("scopeKey"))
+                      : variable.get("scopeKey").equals(scopeKey));
+      if (!matchesAny(findChildren(Entity.VARIABLE, item, test), "value", condition.get("value"))) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean isCurrent(JsonNode instance, JsonNode scopeKey) {
+    return !hasText(instance, "state", "ACTIVE")
+        || scopeKey.equals(instance.get(INSTANCE_KEY))
+        || hasText(model.findItem(Entity.ELEMENT_INSTANCE, scopeKey.asLong()), "state", "ACTIVE");
   }
 
   private boolean hasChild(Entity entity, JsonNode owner, Predicate<JsonNode> test) {

@@ -183,7 +183,7 @@ public final class RandomEngine {
             .setScopeKey(run.key)
             .setElementId(pickItem(ELEMENT_IDS))
             .setName(pickOptionalText())
-            .setType(pickItem(List.of("SERVICE_TASK", "USER_TASK", "RECEIVE_TASK")))
+            .setType(pickItem(List.of("SERVICE_TASK", "USER_TASK", "MULTI_INSTANCE_BODY")))
             .build();
     run.elements.put(element.getKey(), element);
     tokenDeltas.merge(element.getElementId(), 1, Integer::sum);
@@ -339,8 +339,11 @@ public final class RandomEngine {
       }
     }
     emitTokens(run);
+    List<Job> failedJobs =
+        run.jobs.values().stream().filter(job -> job.getState() == Job.State.FAILED).toList();
     run.jobs.replaceAll((_, job) -> job.toBuilder().setState(Job.State.MIGRATED).build());
     emitOpenEntities(run, Element.Action.MIGRATED);
+    failedJobs.forEach(job -> run.jobs.put(job.getKey(), job));
   }
 
   private void setVariable(Run run, long scopeKey) {

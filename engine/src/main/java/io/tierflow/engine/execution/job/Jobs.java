@@ -144,7 +144,12 @@ public final class Jobs {
   }
 
   public void failJob(Element element, ErrorType type, String message) {
-    execution.getEventRecorder().recordJob(element, Job.State.FAILED, "", message);
+    failJob(element, type, "", message);
+  }
+
+  /** {@code errorCode} is that of a thrown error which nothing has caught. */
+  public void failJob(Element element, ErrorType type, String errorCode, String message) {
+    execution.getEventRecorder().recordJob(element, Job.State.FAILED, errorCode, message);
     changeState(element, JobRecord.State.FAILED);
     execution.getIncidents().raiseIncident(element, type, message);
   }

@@ -42,6 +42,9 @@ public final class MainKeys {
   /** Must precede the new instance's first step. */
   public void registerInstance(Instance instance, String mainKey) {
     if (!mainKey.isEmpty() && !mainKey.equals(instance.getPlacementKey())) {
+      if (execution.getTransaction().getFeatureLevel() >= 5) {
+        instance.editAttributes().setMainKey(mainKey);
+      }
       Element root = instance.getRoot();
       execution
           .getSubscriptions()

@@ -15,6 +15,7 @@ import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.schema.TreeNode;
 import io.tierflow.engine.state.SlotRecords;
+import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -191,6 +192,19 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
 
   public InstanceRef getRef() {
     return InstanceRef.newBuilder().setInstanceKey(key).setMailboxKey(getMailboxKey()).build();
+  }
+
+  /** Returns the main key at the start, or else the placement key, or else the empty string. */
+  public String findMainKey() {
+    if (!getAttributes().getMainKey().isEmpty()) {
+      return getAttributes().getMainKey();
+    }
+    // Below feature level 5, only the root's first subscription has such a key. See MainKeys.
+    List<Long> keys = getElementCount() == 0 ? List.of() : getRoot().listSubscriptionKeys();
+    Subscription first = keys.isEmpty() ? null : findSubscription(keys.getFirst());
+    return first != null && first.getName().equals(Channel.MAIN_KEY_NAME)
+        ? first.getCorrelationKey()
+        : getPlacementKey();
   }
 
   /** Returns the correlation key that placed the instance, or the empty string. */
