@@ -33,5 +33,8 @@ Any slower one would have expired again and again, and never reached the highest
 Each partition has its own window, so one without a leader delays no other. The price is that one with few events gets ahead, and a restart repeats those.
 During a backlog the stream sends cursors without a time.
 
+A new export to a file read 60 s of backlog, about 360,000 events of 20,000 instances on 4 partitions, in 5.0, 5.6 and 5.2 s on 0.4.0, and 5% more events in 5.8, 5.4 and 5.6 s
+with windows and syncs. Both include its start, on three cores of a busy machine, and the runs did not alternate.
+
 Windows alone changed nothing for a backlog of 140,000 events: 65,700 of 65,700 were still repeated. The reader's queue of 2 MiB of pages holds about that many, and a cursor
 followed only a whole batch. A batch is now sorted by checkpoint, and each of its responses has a cursor.

@@ -17,6 +17,8 @@ public final class DiskSpace {
     SLOT_MOVE(4),
     /** Leaves all of it too. */
     WARM_UP(4),
+    /** Leaves all of it too. */
+    INDEX_COPY(4),
     /** Leaves half, since a replica that cannot catch up costs fault tolerance. */
     SNAPSHOT(2),
     /** Leaves a quarter, or half of the free space if that is less: nothing else frees space. */

@@ -14,6 +14,7 @@ import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SearchAnswer;
+import io.tierflow.runtime.DiskSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -58,9 +59,11 @@ final class IndexCopy implements Runnable {
   private final SqliteDatabase local;
   private final SqliteDatabase copy;
   private final Metadata metadata;
+  private final DiskSpace diskSpace;
   private final IndexProgress progress = new IndexProgress(System.nanoTime(), "");
 
-  IndexCopy(Source source, int sourceNodeId, Path file, Metadata metadata) {
+  IndexCopy(Source source, int sourceNodeId, Path file, Metadata metadata, DiskSpace diskSpace) {
+    this.diskSpace = diskSpace;
     this.source = source;
     this.sourceNodeId = sourceNodeId;
     this.file = file;
@@ -104,8 +107,8 @@ final class IndexCopy implements Runnable {
     progress.recordRefusal(System.nanoTime(), "It is copied from node " + sourceNodeId);
     try {
       retryUntilSuccess(this::copyFile);
-      retryUntilSuccess(this::finishCopy);
       LOG.info("The history index has the history from node {}", sourceNodeId);
+      retryUntilSuccess(this::finishCopy);
     } catch (InterruptedException e) {
       LOG.debug("The copy of the history index has stopped");
     }
@@ -132,22 +135,32 @@ final class IndexCopy implements Runnable {
   private void copyFile() throws IOException, SQLException, InterruptedException {
     Files.createDirectories(file.getParent());
     copy.deleteFiles();
-    try {
-      downloadFile();
+    SearchAnswer first = requestChunk(0);
+    try (DiskSpace.Reservation reservation = reserveSpace(first.getFileSizeBytes())) {
+      downloadFile(first, reservation);
       combineFiles();
     } finally {
       copy.deleteFiles();
     }
   }
 
-  private void downloadFile() throws IOException, InterruptedException {
-    SearchAnswer first = requestChunk(0);
-    long usableBytes = Files.getFileStore(file.getParent()).getUsableSpace();
-    if (first.getFileSizeBytes() > usableBytes) {
+  /** A merge can add either file's rows to the other. */
+  private DiskSpace.Reservation reserveSpace(long copyBytes) throws IOException {
+    long sizeBytes =
+        copyBytes
+            + (copyBytes > 0 && Files.exists(file) ? Math.max(copyBytes, Files.size(file)) : 0);
+    DiskSpace.Reservation reservation =
+        diskSpace.tryReserve(DiskSpace.Purpose.INDEX_COPY, sizeBytes);
+    if (reservation == null) {
       throw new IOException(
-          "The file has %,d bytes, and %,d are free. Free some space, or choose another node with 'tierflow history set --index-node'"
-              .formatted(first.getFileSizeBytes(), usableBytes));
+          "It needs %,d free bytes beyond min-free-disk. Free some space, or choose another node with 'tierflow history set --index-node'"
+              .formatted(sizeBytes));
     }
+    return reservation;
+  }
+
+  private void downloadFile(SearchAnswer first, DiskSpace.Reservation reservation)
+      throws IOException, InterruptedException {
     try (FileChannel output = FileChannel.open(copyFile, CREATE_NEW, WRITE)) {
       while (output.position() < first.getFileSizeBytes()) {
         SearchAnswer chunk = output.position() == 0 ? first : requestChunk(output.position());
@@ -157,6 +170,7 @@ final class IndexCopy implements Runnable {
         }
         chunk.getBody().writeTo(Channels.newOutputStream(output));
         output.force(false);
+        var _ = reservation.consumeBytes(chunk.getBody().size());
       }
     }
   }

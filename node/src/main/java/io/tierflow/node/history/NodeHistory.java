@@ -90,6 +90,7 @@ public final class NodeHistory {
   private final EventLoop loop;
   private final Path directory;
   private final long diskBytes;
+  private final DiskSpace diskSpace;
   private final IndexSpace space;
   private final LocalEventSource source;
   private final EventsService service;
@@ -133,6 +134,7 @@ public final class NodeHistory {
     this.loop = loop;
     this.directory = dataDirectory.resolve("history");
     this.diskBytes = diskBytes;
+    this.diskSpace = diskSpace;
     this.space = new IndexSpace(diskSpace);
     this.source = new LocalEventSource(loop, core);
     this.service = new EventsService(source);
@@ -269,7 +271,8 @@ public final class NodeHistory {
 
   private void startCopy(int sourceNodeId, Metadata metadata) {
     IndexCopy copy =
-        new IndexCopy(new FormerNode(sourceNodeId), sourceNodeId, getFile(metadata), metadata);
+        new IndexCopy(
+            new FormerNode(sourceNodeId), sourceNodeId, getFile(metadata), metadata, diskSpace);
     writing = writers.submit(copy);
     stallSource = copy::describeStall;
   }

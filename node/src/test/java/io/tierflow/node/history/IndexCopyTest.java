@@ -16,12 +16,14 @@ import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SearchAnswer;
 import io.tierflow.protocol.schema.Timeline;
+import io.tierflow.runtime.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,26 @@ class IndexCopyTest {
               Timeline.newBuilder().setId(2).setInheritedCheckpoint(50).setFirstCheckpoint(100))
           .build();
 
+  private DiskSpace diskSpace = new DiskSpace(() -> 1L << 40, 0);
+
   @TempDir Path directory;
+
+  @Test
+  void waitsUntilTheCopyLeavesTheReserveOfTheDisk() throws Exception {
+    writeEnds("former", 2, 110, 1);
+    long reserveBytes = 1L << 30;
+    AtomicInteger checkCount = new AtomicInteger();
+    diskSpace =
+        new DiskSpace(
+            () -> checkCount.incrementAndGet() == 1 ? reserveBytes : 2 * reserveBytes,
+            reserveBytes);
+
+    copyIndex(-1);
+
+    assertThat(checkCount).hasValueGreaterThan(1);
+    assertThat(listInstanceKeys()).containsExactly(1L);
+    assertThat(diskSpace.getReservedBytes()).isZero();
+  }
 
   @Test
   void copiesAFileOfSeveralChunksAfterAFailure() throws Exception {
@@ -110,7 +131,7 @@ class IndexCopyTest {
                 ControlResponse.newBuilder().setStatus(ControlResponse.Status.OK).build());
           }
         };
-    new IndexCopy(source, 1, directory.resolve("own"), METADATA).run();
+    new IndexCopy(source, 1, directory.resolve("own"), METADATA, diskSpace).run();
   }
 
   private void writeEnds(String name, long timelineId, long checkpoint, long... instanceKeys)
