@@ -82,6 +82,8 @@ final class MemoryCluster {
   /** By how much the calendar of all transactions is behind {@link #nowMillis}. */
   TimeOffset timeOffset = TimeOffset.getDefaultInstance();
 
+  long unverifiedDowntimeMillis;
+
   long nextCounter = Keys.FIRST_COUNTER;
   int featureLevel = Integer.getInteger("engine.featureLevel", FeatureLevels.SUPPORTED.getMax());
   int workLimit = Integer.getInteger("engine.workLimit", WorkBudget.DEFAULT_LIMIT);

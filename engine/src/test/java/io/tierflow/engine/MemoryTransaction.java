@@ -10,6 +10,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
 import io.tierflow.runtime.KeyRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -73,6 +74,11 @@ final class MemoryTransaction implements Transaction {
   @Override
   public TimeOffset getTimeOffset() {
     return cluster.timeOffset;
+  }
+
+  @Override
+  public UnverifiedDowntime getUnverifiedDowntime() {
+    return UnverifiedDowntime.newBuilder().setTotalMillis(cluster.unverifiedDowntimeMillis).build();
   }
 
   @Override

@@ -53,7 +53,7 @@ class MigratedFieldsTest {
               "TimerRecord",
               """
               due_millis fired_count calendar_offset_millis wait_millis has_dates overdue_millis
-              legacy_is_started_late start_delay_millis
+              legacy_is_started_late start_delay_millis unverified_downtime_millis
               """),
           entry(
               "JobRecord",

@@ -342,6 +342,38 @@ class TimerOrderTest extends EngineFixture {
     }
   }
 
+  /** Level 4 stores no total in a timer, which then allows for any downtime. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 0, 0, 0",
+    "5, 20000, 0, 0",
+    "5, 0, 5000, 5000",
+    "5, 0, 15000, 12000",
+    "4, 0, 0, 12000"
+  })
+  void stepBackPostponesADurationOnlyByTheUnverifiedDowntimeWithinIt(
+      int level, long earlierDowntimeMillis, long downtimeMillis, long expectedDelayMillis) {
+    cluster.featureLevel = level;
+    cluster.unverifiedDowntimeMillis = earlierDowntimeMillis;
+    deployAndStart(
+        "{}",
+        connectItems(
+            START, createCatch("delay", createTimer("timeDuration", "PT30S")), createTask("late")));
+    cluster.runFor(16_000);
+    cluster.unverifiedDowntimeMillis += downtimeMillis;
+    cluster.timeOffset =
+        TimeOffset.newBuilder()
+            .setMillis(12_000)
+            .setCorrectedAtMillis(cluster.nowMillis - 12_000)
+            .build();
+    cluster.partitions.forEach(partition -> partition.engine.onTimeOffsetsChanged());
+
+    cluster.runFor(14_000 + expectedDelayMillis - MemoryCluster.TICK_MILLIS);
+    assertThat(client.activateJobs("late")).isEmpty();
+    cluster.runFor(MemoryCluster.TICK_MILLIS);
+    assertThat(client.activateJobs("late")).hasSize(1);
+  }
+
   /** Returns the active element ids. {@code input} is "signal" or a correlation key. */
   private List<String> publishAfterDueTime(String input, long ttlMillis, boolean hasTimerFired) {
     boolean isSignal = input.equals("signal");

@@ -29,8 +29,10 @@ public final class Timers {
   private final long slotMillis;
   private final long calendarMillis;
   private final TimeOffset offset;
+  private final Transaction transaction;
 
   public Timers(Transaction transaction) {
+    this.transaction = transaction;
     slotMillis = transaction.getTimeMillis();
     calendarMillis = transaction.getCalendarMillis();
     offset = transaction.getTimeOffset();
@@ -65,10 +67,38 @@ public final class Timers {
       long nextMillis = cycle.getResumedDueMillis(timer.getFiredCount(), calendarMillis);
       return startWait(timer.toBuilder(), cycle, nextMillis);
     }
-    boolean beganBeforeError = startMillis <= offset.getCorrectedAtMillis();
-    return timer.getHasDates() || beganBeforeError
-        ? setDueTime(timer.toBuilder(), dueMillis, true)
+    if (!timer.getHasDates() && !beganBeforeError(timer)) {
+      return null;
+    }
+    long endMillis = getPostponedMillis(timer) - offset.getMillis();
+    if (endMillis == dueMillis) {
+      return setDueTime(timer.toBuilder(), dueMillis, true);
+    }
+    return endMillis > calendarMillis
+        ? setDueTime(
+            timer.toBuilder().setUnverifiedDowntimeMillis(getDowntimeMillis()), endMillis, false)
         : null;
+  }
+
+  private boolean beganBeforeError(TimerRecord timer) {
+    return getCalendarDueMillis(timer) - timer.getWaitMillis() <= offset.getCorrectedAtMillis();
+  }
+
+  /**
+   * Returns the slot time of the timer's date, if that is later than its due time. Only an
+   * unverified downtime can have shortened a duration, so none is postponed by more than that.
+   */
+  private long getPostponedMillis(TimerRecord timer) {
+    long delayMillis = Math.max(0, offset.getMillis() - timer.getCalendarOffsetMillis());
+    if (timer.hasUnverifiedDowntimeMillis()) {
+      long downtimeMillis = getDowntimeMillis() - timer.getUnverifiedDowntimeMillis();
+      delayMillis = beganBeforeError(timer) ? Math.clamp(downtimeMillis, 0, delayMillis) : 0;
+    }
+    return timer.getDueMillis() + delayMillis;
+  }
+
+  private long getDowntimeMillis() {
+    return transaction.getUnverifiedDowntime().getTotalMillis();
   }
 
   /**
@@ -84,10 +114,9 @@ public final class Timers {
     return setDueTime(timer.toBuilder(), dueMillis, true);
   }
 
-  /** Returns the slot time from which {@code timer} was due both in slot and in calendar time. */
+  /** Returns the slot time from which {@code timer} was due, with any postponement. */
   public long getWaitEndMillis(TimerRecord timer) {
-    return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis())
-        - timer.getStartDelayMillis();
+    return getPostponedMillis(timer) - timer.getStartDelayMillis();
   }
 
   /**
@@ -199,7 +228,10 @@ public final class Timers {
     long waitMillis = Math.max(0, dueMillis - calendarMillis);
     timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
     timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis));
-    timer.clearStartDelayMillis();
+    timer.clearStartDelayMillis().clearUnverifiedDowntimeMillis();
+    if (!schedule.hasDates() && transaction.getFeatureLevel() >= 5) {
+      timer.setUnverifiedDowntimeMillis(getDowntimeMillis());
+    }
     return setDueTime(timer, calendarMillis + waitMillis, schedule.hasDates());
   }
 
