@@ -9,8 +9,9 @@ On 48 nodes the index answered 8 million running instances for 20 million, 12 mi
 | Count checkpoints, at 5 s each | They are raised faster by backups, skip at a new timeline, and stop without a control leader |
 | The age of the checkpoint after the cursor | Chosen. The index lacks only events of later checkpoints, which no partition had before the control group started that one |
 
-The options were compared by reasoning, not built. A node measures that age on its monotonic clock, from the checkpoint's arrival. The differences of the checkpoints' calendar times
-reveal metadata that arrived late. A checkpoint from before the node's start counts as too old. The same rule serves PostgreSQL, with no new column or message.
+The options were compared by reasoning, not built. A node measures that age on its monotonic clock, from the checkpoint's arrival. The first version trusted each arrival, although a node
+that restarts or wakes from a pause gets old metadata first. Now the wall clock gives the delay, unless checkpoints arrive at the pace of their calendar times, which overrules a wrong clock.
+A checkpoint from before the node's start counts as too old. The same rule serves PostgreSQL, with no new column or message.
 
 A current index has an age of 0 to about 7 s, so the limit of 25 s refuses at a true lag between 20 and 25 s. Without a control leader no checkpoint closes. An index at the last closed one
 is then current while its partitions' time is within the limit of the extrapolated calendar, which holds on a busy cluster.
@@ -22,5 +23,5 @@ call's checkpoint. A row that is still open although the engine has denied it wa
 
 ## Limits
 
-- A node that wakes from a pause can take buffered metadata for new, until the next version arrives a moment later.
+- A node with a wrong clock refuses searches for up to 10 s after its start.
 - One partition without a leader refuses all searches after 25 s. It commits nothing, but the index cannot know that.

@@ -12,7 +12,9 @@ import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
@@ -21,6 +23,7 @@ import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response.Status;
 import io.tierflow.protocol.schema.UserTaskView;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +62,38 @@ class ListedRecordTest extends EngineFixture {
     assertThat(cluster.responses).doesNotContainKey(callId);
     client.sendAndExpectOk(completion.setIsRetry(true));
     assertThat(getElementIds(listUserTasks(key))).containsExactly("second");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the tasks in the events of an unconfirmed step")
+  void recordsNoEventOfAStepUntilItHasTakenEffect() {
+    cluster.historyLevel = Level.INSTANCES;
+    long key =
+        deployAndStart(
+            "{'key':'remote'}",
+            connectItems(
+                START,
+                createNode("userTask", "first", USER_TASK),
+                createNode("userTask", "second", USER_TASK)),
+            createBoundary("stopped", "second", true, createMessage("stop")));
+    Request.Builder completion = client.startRequestForKey(key);
+    completion
+        .getCompleteUserTaskBuilder()
+        .setUserTaskKey(listUserTasks(key).getUserTasks(0).getUserTaskKey());
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(completion);
+
+    List<String> elementIds =
+        cluster.eventPages.stream()
+            .flatMap(page -> EventPages.decodeEvents(page).stream())
+            .map(event -> event.getUserTask().getElementId())
+            .toList();
+
+    cluster.lossProbability = 0;
+    assertThat(elementIds).contains("first");
+    assertThat(elementIds)
+        .as("the tasks in the events of an unconfirmed step")
+        .doesNotContain("second");
   }
 
   /** NOT_FOUND would remove a task of format 1 or 2 from a list that lacks the next task. */

@@ -13,39 +13,79 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an index may answer for this cluster. An index lacks only events that followed
- * the start of the checkpoint after its cursor, so its lag needs no comparison of two nodes'
- * clocks. See journal/index-freshness.md. Thread-safe.
+ * the start of the checkpoint after its cursor, so its lag does not depend on the partitions'
+ * calendars. See journal/index-freshness.md. Thread-safe.
  */
 final class IndexFreshness {
   /** The documented bound is 30 s. The rest covers the delivery of the metadata and the answer. */
   static final long MAX_LAG_MILLIS = 25_000;
 
-  /** When this node learned of a checkpoint, and when the control group had started it. */
-  private record Start(long arrivalNanos, long calendarMillis) {}
+  /** Checkpoints that arrive at the pace of their calendar times for this long are not a replay. */
+  private static final long PACE_INTERVAL_MILLIS = 3_000;
+
+  private static final long PACE_TOLERANCE_MILLIS = 1_000;
+
+  /** The start of a checkpoint, as this node has learned of it {@code delayMillis} later. */
+  private record Start(long calendarMillis, long arrivalMillis, long delayMillis) {}
 
   private final LongSupplier monotonicNanos;
+  private final LongSupplier wallClockMillis;
 
   /** The newest checkpoint, and all others that are younger than MAX_LAG_MILLIS. */
   private final NavigableMap<Long, Start> startByCheckpoint = new TreeMap<>();
 
+  /** The start of the current interval over which the pace is compared. */
+  private @Nullable Start reference;
+
   private Metadata metadata = Metadata.getDefaultInstance();
 
-  IndexFreshness(LongSupplier monotonicNanos) {
+  IndexFreshness(LongSupplier monotonicNanos, LongSupplier wallClockMillis) {
     this.monotonicNanos = monotonicNanos;
+    this.wallClockMillis = wallClockMillis;
   }
 
   synchronized void onMetadata(Metadata newMetadata) {
     metadata = newMetadata;
     startByCheckpoint.tailMap(getCheckpoint(), false).clear();
-    startByCheckpoint.putIfAbsent(
-        getCheckpoint(), new Start(monotonicNanos.getAsLong(), metadata.getCheckpointTimeMillis()));
+    startByCheckpoint.computeIfAbsent(getCheckpoint(), _ -> createStart());
     startByCheckpoint
         .headMap(getCheckpoint())
         .values()
         .removeIf(start -> computeAgeMillis(start) > MAX_LAG_MILLIS);
+  }
+
+  /**
+   * After a restart or a pause, old metadata arrives first. This node's clock shows that, but can
+   * be wrong, so the pace of the arrivals overrules it.
+   */
+  private Start createStart() {
+    long calendarMillis = metadata.getCheckpointTimeMillis();
+    long nowMillis = getMonotonicMillis();
+    long delayMillis = Math.abs(wallClockMillis.getAsLong() - calendarMillis);
+    if (reference == null) {
+      reference = new Start(calendarMillis, nowMillis, delayMillis);
+      return reference;
+    }
+    long intervalMillis = calendarMillis - reference.calendarMillis();
+    long lateMillis = nowMillis - reference.arrivalMillis() - intervalMillis;
+    boolean endsInterval = intervalMillis < 0 || intervalMillis >= PACE_INTERVAL_MILLIS;
+    Start start =
+        new Start(
+            calendarMillis,
+            nowMillis,
+            endsInterval && Math.abs(lateMillis) <= PACE_TOLERANCE_MILLIS
+                ? 0
+                : Math.clamp(reference.delayMillis() + lateMillis, 0, delayMillis));
+    reference = endsInterval ? start : reference;
+    return start;
+  }
+
+  private long getMonotonicMillis() {
+    return NANOSECONDS.toMillis(monotonicNanos.getAsLong());
   }
 
   /** Returns the checkpoint of the changes that are committed now. */
@@ -91,14 +131,7 @@ final class IndexFreshness {
         : ageMillis;
   }
 
-  /** The calendar reveals metadata that arrived late, as it does after a pause. */
   private long computeAgeMillis(Start start) {
-    Start newest = startByCheckpoint.lastEntry().getValue();
-    long nowNanos = monotonicNanos.getAsLong();
-    return Math.max(
-        NANOSECONDS.toMillis(nowNanos - start.arrivalNanos()),
-        NANOSECONDS.toMillis(nowNanos - newest.arrivalNanos())
-            + newest.calendarMillis()
-            - start.calendarMillis());
+    return getMonotonicMillis() - start.arrivalMillis() + start.delayMillis();
   }
 }

@@ -119,7 +119,8 @@ public final class NodeHistory {
 
   private Future<?> writing = CompletableFuture.completedFuture(null);
   private volatile Supplier<String> stallSource = () -> "";
-  private final IndexFreshness freshness = new IndexFreshness(System::nanoTime);
+  private final IndexFreshness freshness =
+      new IndexFreshness(System::nanoTime, System::currentTimeMillis);
   private volatile @Nullable ObservedIndex embeddedIndex;
   private volatile @Nullable ObservedIndex externalIndex;
 

@@ -7,9 +7,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.search.Searches;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.Event;
@@ -21,6 +24,7 @@ import io.tierflow.protocol.schema.SearchAnswer;
 import io.tierflow.protocol.schema.SearchQuery;
 import io.tierflow.protocol.schema.SearchQuery.Kind;
 import io.tierflow.protocol.schema.Timeline;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +36,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The index answers only what it knows. */
 class IndexSearchesTest {
@@ -52,8 +58,7 @@ class IndexSearchesTest {
 
   private final List<Exception> damages = new ArrayList<>();
   private volatile long elapsedMillis;
-  private final IndexFreshness freshness =
-      new IndexFreshness(() -> MILLISECONDS.toNanos(elapsedMillis));
+  private IndexFreshness freshness = createFreshness(0);
 
   private Consumer<Runnable> refresher = _ -> {};
   private int eventCount;
@@ -88,11 +93,34 @@ class IndexSearchesTest {
     assertThat(searchInstances()).isEqualTo(OK);
   }
 
-  @Test
-  void countsTheTimeThatMetadataWasDelayed() throws Exception {
-    metadata.setCheckpoint(30).setCheckpointTimeMillis(1_100_000);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldMetadataAfterAPauseOrARestartIsNoProof(boolean isRestart) throws Exception {
+    elapsedMillis += 600_000;
+    freshness = isRestart ? createFreshness(0) : freshness;
+    metadata.setCheckpoint(11).setCheckpointTimeMillis(1_005_000);
     freshness.onMetadata(metadata.build());
+    writeEvents();
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
 
+    metadata.setCheckpoint(130).setCheckpointTimeMillis(1_600_000);
+    freshness.onMetadata(metadata.build());
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+
+    writeEvents();
+    assertThat(searchInstances()).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void wrongClockChangesNoAnswerAfterTheNextCheckpoint(long errorMillis) throws Exception {
+    freshness = createFreshness(errorMillis);
+    freshness.onMetadata(metadata.build());
+    raiseCheckpoints(1);
+    writeEvents();
+    assertThat(searchInstances()).isEqualTo(OK);
+
+    raiseCheckpoints(6);
     assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
   }
 
@@ -154,6 +182,30 @@ class IndexSearchesTest {
 
     assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
     assertThat(damages).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "a filter on an altered value")
+  void filterDoesNotMissAnAlteredRow() throws Exception {
+    try (Session session = new Session(new SqliteDatabase(getFile()).openWriter())) {
+      session.executeUpdate(Sql.createSql("UPDATE history_instance SET business_id = 'altered'"));
+      session.commitTransaction();
+    }
+    CompletableFuture<SearchAnswer> answer = new CompletableFuture<>();
+    ByteString body = ByteString.copyFromUtf8("{\"filter\":{\"businessId\":{\"$exists\":false}}}");
+
+    createSearches(LONG_TIMEOUT)
+        .submitQuery(SearchQuery.newBuilder().setBody(body).build(), answer::complete);
+
+    assertThat(answer.get(1, MINUTES).getBody().toStringUtf8())
+        .as("a filter on an altered value")
+        .doesNotContain("\"totalItems\":0");
+  }
+
+  private IndexFreshness createFreshness(long clockErrorMillis) {
+    return new IndexFreshness(
+        () -> MILLISECONDS.toNanos(elapsedMillis),
+        () -> 1_000_000 + elapsedMillis + clockErrorMillis);
   }
 
   private void raiseCheckpoints(int count) {
