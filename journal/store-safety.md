@@ -52,5 +52,5 @@ A tombstone under the manifest's name would make a cancellation atomic, but 0.4.
 
 ## Tests
 
-`RandomStoreFaultTest` failed in 11 of its first 600 seeds, for two causes that no earlier test had shown: [a damaged newest record](bugs/damaged-newest-record-stops-archive.md) and
+`RandomStoreFaultTest` fails in 71 of 400 seeds without these changes. With the first version of them it failed in 11 of 600, for two causes that no earlier test had shown: [a damaged newest record](bugs/damaged-newest-record-stops-archive.md) and
 [an object in an empty mount point](bugs/record-lists-object-of-empty-mount-point.md). Its clusters have one node each, and its store has no cache.

@@ -37,6 +37,9 @@ public final class ArchiveFiles extends DataFiles {
   private final String heartbeatName;
   private final String backupRequestName;
 
+  /** An invalid record is a {@code problem} only if it may follow {@code last} in the point. */
+  private record Search(@Nullable ArchiveRecord last, @Nullable InvalidBackupException problem) {}
+
   ArchiveFiles(ObjectStore store, BackupRepository repository, long clusterId) {
     String directory = "archives/" + HexFormat.of().toHexDigits(clusterId);
     super(store, directory + "/log");
@@ -197,7 +200,10 @@ public final class ArchiveFiles extends DataFiles {
     return sequences.isEmpty() ? 0 : sequences.getLast();
   }
 
-  /** Returns the last record up to {@code maxCutMillis} that {@code base} leads to, or null. */
+  /**
+   * Returns the record with the latest time up to {@code maxCutMillis} that {@code base} leads to,
+   * or null.
+   */
   public @Nullable ArchiveRecord findLastRecord(BackupManifest base, long maxCutMillis)
       throws IOException {
     return findLastRecord(
@@ -221,16 +227,46 @@ public final class ArchiveFiles extends DataFiles {
           store.getLocation(getRecordName(firstSequence)),
           "is missing. '--backup %s' restores the backup alone".formatted(base.getId()));
     }
-    ArchiveRecord last = null;
-    // An invalid record matters only if it may be part of the point.
-    InvalidBackupException problemAtEnd = null;
-    long low = firstSequence;
+    ArchiveRecord best = null;
     long high = sequences.getLast();
+    // Each round searches records whose times are in order, the newest first.
+    while (high >= firstSequence) {
+      ArchiveRecord end =
+          maxCutMillis == Long.MAX_VALUE
+              ? null
+              : searchRecords(base, firstSequence, high, Long.MAX_VALUE).last();
+      long low = Math.max(firstSequence, end == null ? 0 : end.getTimeStepSequence());
+      Search search = searchRecords(base, low, high, maxCutMillis);
+      if (search.problem() != null) {
+        throw search.problem();
+      }
+      ArchiveRecord last = search.last();
+      // A replay that ends before the backup's cut would undo some of its records.
+      if (last != null
+          && last.getCut().getCheckpoint() >= base.getCheckpoint()
+          && (best == null || last.getCut().getCutMillis() > best.getCut().getCutMillis())) {
+        best = last;
+      }
+      high = low - 1;
+    }
+    return best;
+  }
+
+  /**
+   * Bisects the records from {@code minSequence} to {@code maxSequence} that continue {@code base}.
+   */
+  private Search searchRecords(
+      BackupManifest base, long minSequence, long maxSequence, long maxCutMillis)
+      throws IOException {
+    ArchiveRecord last = null;
+    InvalidBackupException problemAtEnd = null;
+    long low = minSequence;
+    long high = maxSequence;
     while (low <= high) {
       long middle = (low + high) / 2;
       try {
         ArchiveRecord record = readRecord(middle);
-        if (isChainedFrom(record.getStartSequence(), firstSequence)
+        if (isChainedFrom(record.getStartSequence(), base.getArchiveSequence())
             && record.getCut().getCutMillis() <= maxCutMillis) {
           last = record;
           low = middle + 1;
@@ -242,11 +278,7 @@ public final class ArchiveFiles extends DataFiles {
       }
       high = middle - 1;
     }
-    if (problemAtEnd != null) {
-      throw problemAtEnd;
-    }
-    // A replay that ends before the backup's cut would undo some of its records.
-    return last == null || last.getCut().getCheckpoint() < base.getCheckpoint() ? null : last;
+    return new Search(last, problemAtEnd);
   }
 
   /** Reads these records and their objects. The result has, for each file, its problem if any. */

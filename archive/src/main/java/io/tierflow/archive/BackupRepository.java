@@ -142,18 +142,28 @@ public final class BackupRepository {
   }
 
   /**
-   * Returns the first record that the points from {@code minCutMillis} on need, or 0 for all. Only
-   * a complete backup replaces the log before it.
+   * Returns the first record that the points from {@code minCutMillis} to {@code nowMillis} need,
+   * or 0 for all. Only a complete backup replaces the log before it.
+   *
+   * @param firstSequence of the stored records
    */
-  public long findFirstRequiredSequence(long clusterId, long minCutMillis) throws IOException {
+  public long findFirstRequiredSequence(
+      long clusterId, long firstSequence, long minCutMillis, long nowMillis) throws IOException {
     long sequence = 0;
+    boolean replacesLog = false;
     for (BackupId id : listNewestFirst(clusterId)) {
       BackupManifest manifest = getBackup(id).findValidManifest();
-      if (manifest != null && manifest.getArchiveSequence() != 0) {
+      if (manifest == null || manifest.getArchiveSequence() == 0) {
+        continue;
+      }
+      // An older backup within the retention shows that the clocks were behind at the later one.
+      boolean isRetained = manifest.getCutMillis() > minCutMillis;
+      if (!replacesLog || (isRetained && manifest.getCutMillis() <= nowMillis)) {
         sequence = manifest.getArchiveSequence();
-        if (manifest.getCutMillis() <= minCutMillis && getBackup(id).isComplete()) {
-          break;
-        }
+        replacesLog = !isRetained && getBackup(id).isComplete();
+      }
+      if (manifest.getArchiveSequence() <= firstSequence) {
+        break;
       }
     }
     return sequence;

@@ -4,7 +4,9 @@ import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.StoredObject;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalInt;
 
 /** Totals of a manifest. */
@@ -39,6 +41,23 @@ public final class Manifests {
     return manifest.getPartitionsList().stream()
         .filter(partition -> partition.getDirectory().getEntriesCount() > 0)
         .allMatch(partition -> partition.getHeader().getIsSealed());
+  }
+
+  /**
+   * Returns the time of a cut that the control leader has ended at {@code controlMillis}, within
+   * the times at which {@code parts} have. Their clocks ignore a step that nothing has verified,
+   * and count a failover without an agreement.
+   */
+  public static long computeCutMillis(long controlMillis, Collection<PartitionBackup> parts) {
+    LongSummaryStatistics times =
+        parts.stream()
+            .filter(part -> part.getDirectory().getEntriesCount() > 0)
+            .mapToLong(PartitionBackup::getNextTimeMillis)
+            .summaryStatistics();
+    // Release 0.4.0 stores no time in the parts of a backup.
+    return times.getCount() == 0 || times.getMin() == 0
+        ? controlMillis
+        : Math.clamp(controlMillis, times.getMin(), times.getMax());
   }
 
   public static OptionalInt findMissingSlot(BackupManifest manifest) {

@@ -114,7 +114,34 @@ final class PointSelector {
         break;
       }
     }
-    return newest;
+    return newest == null || limitMillis == Long.MAX_VALUE ? newest : findLatestPoint(ids, newest);
+  }
+
+  /** If the clocks were behind at {@code newest}, an earlier point is closer to the limit. */
+  private RestorePoint findLatestPoint(List<BackupId> ids, RestorePoint newest) throws IOException {
+    ArchiveFiles archive = repository.getArchive(ids.getFirst().clusterId());
+    List<Long> sequences = archive.listSequences();
+    RestorePoint latest = newest;
+    for (BackupId id : ids) {
+      BackupManifest base =
+          id.checkpoint() < newest.base().getCheckpoint()
+              ? repository.getBackup(id).findValidManifest()
+              : null;
+      if (base != null && base.getCutMillis() <= limitMillis) {
+        RestorePoint point = continueIfIntact(archive, base, sequences);
+        latest = point.getCut().getCutMillis() > latest.getCut().getCutMillis() ? point : latest;
+      }
+    }
+    return latest;
+  }
+
+  private RestorePoint continueIfIntact(
+      ArchiveFiles archive, BackupManifest base, List<Long> sequences) throws IOException {
+    try {
+      return new RestorePoint(base, archive.findLastRecord(base, limitMillis, sequences));
+    } catch (InvalidBackupException problem) {
+      return new RestorePoint(base, null);
+    }
   }
 
   private RestorePoint continueBackup(BackupId id, BackupManifest base) throws IOException {

@@ -71,9 +71,9 @@ class ArchiveTest {
     long instanceKey = scenario.createRegister();
     scenario.cluster.expectUnverifiedClocks();
     // The step is too short to make a backup due.
-    restartWithSkew(scenario, 600_000);
+    ArchiveClockTest.restartWithSkew(scenario.cluster.getMachines(), 600_000);
     scenario.runForMillis(15_000);
-    restartWithSkew(scenario, 0);
+    ArchiveClockTest.restartWithSkew(scenario.cluster.getMachines(), 0);
     writeValue(archive.backups, instanceKey, 1);
 
     archive.restoreInto(TARGET, archive.waitForPoint().getCut().getCutMillis());
@@ -374,15 +374,6 @@ class ArchiveTest {
     archive.backups.submitOperation(
         ControlRequest.newBuilder()
             .setDeleteDefinitionKey(deployment.getResources(0).getProcesses(0).getDefinitionKey()));
-  }
-
-  private static void restartWithSkew(Scenario scenario, long skewMillis) {
-    for (Machine machine : scenario.cluster.getMachines()) {
-      machine.stop(Termination.KILL);
-      machine.getClock().setSkewMillis(skewMillis);
-      machine.getClock().setSynchronized(skewMillis == 0);
-    }
-    scenario.cluster.getMachines().forEach(Machine::start);
   }
 
   private static void restoreDisk(Scenario scenario, Machine machine, MachineDisk copy) {

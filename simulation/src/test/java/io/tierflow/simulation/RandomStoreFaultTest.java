@@ -51,7 +51,7 @@ class RandomStoreFaultTest {
   void passesSeeds() {
     new SeedRunner(seed -> new Run(seed).runToEnd())
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-12")),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-32")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 

@@ -325,17 +325,21 @@ final class ArchiveCoordinator {
   private void expireRecords(ArchiveClient client) {
     long clusterId = state.getHeader().getClusterId();
     long lastSequence = getBackups().getArchive().getSequence();
-    long minCutMillis =
-        context.getWallClockMillis() - getBackups().getSchedule().getArchive().getRetentionMillis();
+    // Unlike the control group's clock, the time of a record ignores an unverified step.
+    long nowMillis = requireNonNull(run).getLastCutMillis();
+    long minCutMillis = nowMillis - getBackups().getSchedule().getArchive().getRetentionMillis();
     isExpiring = true;
     millisSinceExpiry = 0;
     client.callOnce(
         repository -> {
+          List<Long> sequences = repository.getArchive(clusterId).listSequences();
+          long firstSequence = sequences.isEmpty() ? lastSequence : sequences.getFirst();
           long endSequence =
-              Math.min(lastSequence, repository.findFirstRequiredSequence(clusterId, minCutMillis));
-          return repository.getArchive(clusterId).listSequences().stream()
-              .filter(sequence -> sequence < endSequence)
-              .toList();
+              Math.min(
+                  lastSequence,
+                  repository.findFirstRequiredSequence(
+                      clusterId, firstSequence, minCutMillis, nowMillis));
+          return sequences.stream().filter(sequence -> sequence < endSequence).toList();
         },
         sequences -> deleteRecords(client, sequences, 0),
         this::abandonExpiry);

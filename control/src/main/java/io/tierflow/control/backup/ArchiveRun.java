@@ -44,6 +44,11 @@ final class ArchiveRun {
 
   private static final long REPORTED_DELAY_MILLIS = 10_000;
 
+  /** Between the times of two leaders whose clocks agree. */
+  private static final long CLOCK_SKEW_MILLIS = 2_000;
+
+  private static final int TIME_STEP_LEVEL = 5;
+
   private final CoordinatorContext context;
   private final ClusterState state;
   private final long clusterId;
@@ -165,6 +170,11 @@ final class ArchiveRun {
 
   void close() {
     archive.close();
+  }
+
+  /** Returns the time of the chain's newest record, or 0. */
+  long getLastCutMillis() {
+    return last == null ? 0 : last.getCut().getCutMillis();
   }
 
   /** Whether the partition may have changed a slot since the last record, so it must not retire. */
@@ -323,17 +333,21 @@ final class ArchiveRun {
               partById.putIfAbsent(
                   part.getPartitionId(), part.toBuilder().clearOwnedLogs().build()));
     }
-    // A restore searches the times in order. The partitions ignore a clock that is ahead by
-    // mistake.
-    long partitionMillis =
-        current.partById.values().stream()
-            .mapToLong(PartitionBackup::getNextTimeMillis)
-            .max()
-            .orElseThrow();
+    long cutMillis =
+        Manifests.computeCutMillis(current.description.getCutMillis(), current.partById.values());
+    if (last != null) {
+      // A restore searches the times in order, between the steps of the clocks.
+      long lastMillis = last.getCut().getCutMillis();
+      boolean isStep = cutMillis < lastMillis - CLOCK_SKEW_MILLIS;
+      cutMillis = isStep ? cutMillis : Math.max(cutMillis, lastMillis);
+      if (current.description.getFeatureLevel() >= TIME_STEP_LEVEL) {
+        record.setTimeStepSequence(isStep ? record.getSequence() : last.getTimeStepSequence());
+      }
+    }
     return record
         .setCut(
             current.description.toBuilder()
-                .setCutMillis(Math.min(current.description.getCutMillis(), partitionMillis))
+                .setCutMillis(cutMillis)
                 .addAllPartitions(partById.values()))
         .build();
   }
@@ -412,9 +426,12 @@ final class ArchiveRun {
       // The chain can have a base from now on.
       backups.getScheduleBuilder().setNextMillis(context.getWallClockMillis());
     }
-    if (backups.getArchive().getHasBase()) {
-      backups.setRestorableMillis(
-          Math.max(backups.getRestorableMillis(), record.getCut().getCutMillis()));
+    if (backups.getArchive().getHasBase()
+        && backups.getEndedList().stream()
+            .noneMatch(backup ->
+                backup.getFailure().isEmpty()
+                    && backup.getCutCheckpoint() > record.getCut().getCheckpoint())) {
+      backups.setRestorableMillis(record.getCut().getCutMillis());
     }
     backups
         .getArchiveBuilder()

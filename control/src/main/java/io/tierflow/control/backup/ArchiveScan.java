@@ -14,13 +14,15 @@ import java.util.List;
  *
  * @param endSequence that of the record after {@code records}
  * @param obstacle why that record will never continue them, or the empty string
+ * @param needsUpgrade whether that record has a higher feature level than the standby
  */
-record ArchiveScan(List<ArchiveRecord> records, long endSequence, String obstacle) {
+record ArchiveScan(
+    List<ArchiveRecord> records, long endSequence, String obstacle, boolean needsUpgrade) {
   private static final int MAX_POINT_COUNT = 64;
 
   /** Blocks. The primary has written all records up to {@code writtenSequence}. */
-  static ArchiveScan readRecords(ArchiveFiles files, Restore restore, long writtenSequence)
-      throws IOException {
+  static ArchiveScan readRecords(
+      ArchiveFiles files, Restore restore, long writtenSequence, int maxLevel) throws IOException {
     List<ArchiveRecord> records = new ArrayList<>();
     long sequence = Math.max(restore.getLastSequence() + 1, restore.getFirstSequence());
     for (int pointCount = 0; pointCount < MAX_POINT_COUNT; sequence++) {
@@ -29,18 +31,21 @@ record ArchiveScan(List<ArchiveRecord> records, long endSequence, String obstacl
         record =
             sequence <= writtenSequence ? files.readRecord(sequence) : files.findRecord(sequence);
       } catch (InvalidBackupException problem) {
-        return new ArchiveScan(records, sequence, ArchiveClient.describeFailure(problem));
+        return new ArchiveScan(records, sequence, ArchiveClient.describeFailure(problem), false);
       }
       if (record == null) {
         break;
       }
       if (!ArchiveFiles.isChainedFrom(record.getStartSequence(), restore.getFirstSequence())) {
-        return new ArchiveScan(records, sequence, "the archive has stopped or has a gap");
+        return new ArchiveScan(records, sequence, "the archive has stopped or has a gap", false);
+      }
+      if (record.getCut().getFeatureLevel() > maxLevel) {
+        return new ArchiveScan(records, sequence, "", true);
       }
       records.add(record);
       pointCount += isPoint(record, restore) ? 1 : 0;
     }
-    return new ArchiveScan(records, sequence, "");
+    return new ArchiveScan(records, sequence, "", false);
   }
 
   /** A replay that ends before the backup's cut would undo some of its records. */

@@ -298,6 +298,8 @@ final class BackupRun {
       for (int partitionId : delivered.partitionIds()) {
         complete.addPartitions(files.readPart(partitionId, manifest.getCheckpoint()));
       }
+      complete.setCutMillis(
+          Manifests.computeCutMillis(manifest.getCutMillis(), complete.getPartitionsList()));
       files.commitManifest(complete.build());
     }
     return files.confirmManifest();

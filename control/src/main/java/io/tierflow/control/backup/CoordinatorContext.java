@@ -42,9 +42,14 @@ public record CoordinatorContext(
     Runnable raiseCheckpoint,
     Consumer<List<Deployment>> proposeRewrites) {
 
-  /** One wrong clock does not count while the voters' clocks agree. */
+  /**
+   * This node's own clock may be the wrong one. Without an agreement, the result lags by seconds.
+   */
   long getWallClockMillis() {
-    return session.getAgreedWallClockMillis().orElse(loop.getWallClockMillis());
+    long checkpointMillis = state.getHeader().getCheckpointTimeMillis();
+    return session
+        .getAgreedWallClockMillis()
+        .orElse(checkpointMillis == 0 ? loop.getWallClockMillis() : checkpointMillis);
   }
 
   void proposeChanges() {

@@ -132,12 +132,14 @@ public final class RestoreCoordinator {
                         > MAX_PLANNED_LAG_MILLIS
                     || (follower != null && follower.hasObstacle())
                     || findLoadFailure().isPresent()));
-    if (isBehind
-        && promotion != Standby.Promotion.PRIMARY_STOPPED
+    if (promotion != Standby.Promotion.PRIMARY_STOPPED
         && standby.getPromotion() == Standby.Promotion.NONE) {
-      throw new RefusalException(
-          "the primary would stop until the standby has caught up (%s); wait for that, or add --primary-stopped if it is down"
-              .formatted(describeProgress()));
+      if (isBehind || (follower != null && follower.needsUpgrade())) {
+        throw new RefusalException(
+            "the primary would stop until the standby has caught up (%s); wait for that, or add --primary-stopped if it is down"
+                .formatted(describeProgress()));
+      }
+      requireAgreedTime();
     }
     Standby.Builder promoted = state.editHeader().getRestoreBuilder().getStandbyBuilder();
     if (standby.getPromotion() == Standby.Promotion.NONE
@@ -165,8 +167,7 @@ public final class RestoreCoordinator {
     beginServing();
   }
 
-  private void beginServing() throws RefusalException {
-    Restore restore = getRestore();
+  private long requireAgreedTime() throws RefusalException {
     long nowMillis = context.session().getAgreedWallClockMillis().orElse(0);
     if (nowMillis < Keys.MIN_RESTORE_MILLIS || nowMillis > Keys.MAX_RESTORE_MILLIS) {
       throw new RefusalException(
@@ -175,6 +176,12 @@ public final class RestoreCoordinator {
                   Instant.ofEpochMilli(Keys.MIN_RESTORE_MILLIS),
                   Instant.ofEpochMilli(Keys.MAX_RESTORE_MILLIS)));
     }
+    return nowMillis;
+  }
+
+  private void beginServing() throws RefusalException {
+    Restore restore = getRestore();
+    long nowMillis = requireAgreedTime();
     enterPhase(Restore.Phase.FINISHED).setFinishMillis(nowMillis).clearHistorySettings();
     skipDefinitionKeys();
     state.editHeader().getHistoryBuilder().mergeSettings(restore.getHistorySettings());

@@ -56,6 +56,8 @@ final class StandbyFollower {
   /** The failed read of each backup that has an invalid file. */
   private final Map<String, ArchiveClient.Action> failedReadByBackup = new HashMap<>();
 
+  private boolean needsUpgrade;
+
   /** Why the point does not advance. */
   private String obstacle = "";
 
@@ -66,7 +68,11 @@ final class StandbyFollower {
    * @param base the newest backup that may be intact, if this read has searched and found one
    * @param newestCheckpoint of the primary's backups, if this read has searched
    */
-  private record Progress(ArchiveScan scan, @Nullable BackupManifest base, long newestCheckpoint) {}
+  private record Progress(
+      ArchiveScan scan,
+      boolean hasSearched,
+      @Nullable BackupManifest base,
+      long newestCheckpoint) {}
 
   /** {@code summaries} are those of its deployments, unless it ends where the old point did. */
   private record Replacement(RestorePoint point, List<Deployment> summaries) {}
@@ -98,9 +104,16 @@ final class StandbyFollower {
     }
     millisSinceRead += tickMillis;
     millisSinceBaseSearch += tickMillis;
-    if (!isFinal && !isReading && (obstacle.isEmpty() || millisSinceRead >= RETRY_DELAY_MILLIS)) {
+    if (!isFinal
+        && !isReading
+        && ((obstacle.isEmpty() && !needsUpgrade) || millisSinceRead >= RETRY_DELAY_MILLIS)) {
       readArchive(slowest, isFailing);
     }
+  }
+
+  /** Whether the primary has a higher feature level, so that no later point can be loaded. */
+  boolean needsUpgrade() {
+    return needsUpgrade;
   }
 
   boolean hasObstacle() {
@@ -109,7 +122,14 @@ final class StandbyFollower {
 
   /** Returns what the standby waits for, or the empty string. */
   String describeWait() {
-    return Stream.of(obstacle, baseObstacle, archive.getFailure(), promotion.describeWait())
+    return Stream.of(
+            needsUpgrade
+                ? "the primary has a higher feature level; upgrade and finalize the standby"
+                : "",
+            obstacle,
+            baseObstacle,
+            archive.getFailure(),
+            promotion.describeWait())
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("; "));
   }
@@ -132,6 +152,7 @@ final class StandbyFollower {
       failingReport = isFailing ? slowest : null;
     }
     long stuckSequence = isStuck ? slowest.getSequence() + 1 : Long.MAX_VALUE;
+    int maxLevel = state.getHeader().getFeatureLevel();
     long writtenSequence = promotion.getPrimarySequence();
     Map<String, ArchiveClient.Action> failedReads = Map.copyOf(failedReadByBackup);
     isReading = true;
@@ -143,25 +164,42 @@ final class StandbyFollower {
           long minWritten =
               Math.max(writtenSequence, base == null ? 0 : base.getArchiveSequence() - 1);
           return new Progress(
-              ArchiveScan.readRecords(repository.getArchive(primaryId), restore, minWritten),
+              ArchiveScan.readRecords(
+                  repository.getArchive(primaryId), restore, minWritten, maxLevel),
+              searchesBase,
               base,
               ids.isEmpty() ? 0 : ids.getFirst().checkpoint());
         },
         progress ->
             followRecords(
                 progress.scan(),
-                (hasAdvanced, blockedSequence) -> {
-                  long firstUnloadable = Math.min(stuckSequence, blockedSequence);
-                  BackupManifest base = progress.base();
-                  if (base != null && leadsPast(base, firstUnloadable)) {
-                    checkBase(base, isLastRead && !hasAdvanced);
-                    return;
-                  }
-                  if (searchesBase && firstUnloadable != Long.MAX_VALUE) {
-                    promotion.requestBackup(progress.newestCheckpoint());
-                  }
-                  endRead(isLastRead && !hasAdvanced);
-                }));
+                (hasAdvanced, blockedSequence) ->
+                    passObstacle(
+                        progress,
+                        Math.min(stuckSequence, blockedSequence),
+                        hasAdvanced,
+                        isLastRead)));
+  }
+
+  /** Ends the read, unless a backup leads past the record {@code unloadableSequence}. */
+  private void passObstacle(
+      Progress progress, long unloadableSequence, boolean hasAdvanced, boolean isLastRead) {
+    BackupManifest base = progress.base();
+    boolean isBaseTooNew =
+        base != null && base.getFeatureLevel() > state.getHeader().getFeatureLevel();
+    needsUpgrade =
+        progress.scan().needsUpgrade()
+            || isBaseTooNew
+            || (needsUpgrade && !progress.hasSearched() && !hasAdvanced);
+    boolean isEnd = isLastRead && !hasAdvanced;
+    if (base != null && !isBaseTooNew && leadsPast(base, unloadableSequence)) {
+      checkBase(base, isEnd);
+      return;
+    }
+    if (progress.hasSearched() && unloadableSequence != Long.MAX_VALUE && !needsUpgrade) {
+      promotion.requestBackup(progress.newestCheckpoint());
+    }
+    endRead(isEnd);
   }
 
   /** Blocks. */
@@ -221,10 +259,6 @@ final class StandbyFollower {
                               && ArchiveScan.isPoint(record, getRestore()))
                       .findFirst()
                       .orElse(null);
-              if (last != null && !checkFeatureLevel(last.getCut())) {
-                endRead(false);
-                return;
-              }
               if (last != null) {
                 RestorePoint.advanceTo(state.editHeader().getRestoreBuilder(), last);
               }
@@ -236,10 +270,6 @@ final class StandbyFollower {
 
   /** Reads all of {@code base}, because the partitions delete their state for it. */
   private void checkBase(BackupManifest base, boolean isEndOtherwise) {
-    if (!checkFeatureLevel(base)) {
-      endRead(false);
-      return;
-    }
     Restore restore = getRestore();
     List<ArchiveClient.Action> reads =
         Manifests.listObjects(base).stream()
@@ -298,17 +328,6 @@ final class StandbyFollower {
     restore.setBaseNumber(restore.getBaseNumber() + 1).getStandbyBuilder().clearLoadedMillis();
     onBaseReplaced.run();
     context.proposeChanges();
-  }
-
-  /** Returns false, and records the obstacle, if the standby cannot load {@code cut} yet. */
-  private boolean checkFeatureLevel(BackupManifest cut) {
-    boolean isSupported = cut.getFeatureLevel() <= state.getHeader().getFeatureLevel();
-    if (!isSupported) {
-      obstacle =
-          "the primary has feature level %d; upgrade and finalize the standby"
-              .formatted(cut.getFeatureLevel());
-    }
-    return isSupported;
   }
 
   private void endRead(boolean hasReachedEnd) {

@@ -85,6 +85,7 @@ final class BackupAttempt {
         base.getResult().toBuilder()
             .setPartitionId(state.getPartitionId())
             .setCheckpoint(checkpoint)
+            .setNextTimeMillis(tail.getNextTimeMillis())
             .addAllLog(tail.getLogList());
     if (tail.hasHeader()) {
       builder.setHeader(tail.getHeader());

@@ -35,7 +35,10 @@ final class LogUpload {
 
   /** The log before one entry. A null record has not changed since the start. */
   private record Position(
-      int objectCount, @Nullable PartitionHeader header, @Nullable ByteString directory) {}
+      int objectCount,
+      @Nullable PartitionHeader header,
+      @Nullable ByteString directory,
+      long nextTimeMillis) {}
 
   private final PartitionState state;
   private final ObjectWriter writer;
@@ -90,7 +93,9 @@ final class LogUpload {
     }
     Position end = next.getValue();
     PartitionBackup.Builder cut =
-        PartitionBackup.newBuilder().addAllLog(objectByIndex.headMap(end.objectCount()).values());
+        PartitionBackup.newBuilder()
+            .addAllLog(objectByIndex.headMap(end.objectCount()).values())
+            .setNextTimeMillis(end.nextTimeMillis());
     if (end.header() != null) {
       cut.setHeader(end.header());
     }
@@ -128,7 +133,8 @@ final class LogUpload {
       sealBatch();
       startByCheckpoint.put(
           next.getCheckpoint(),
-          new Position(startedCount + sealedBatches.size(), header, directory));
+          new Position(
+              startedCount + sealedBatches.size(), header, directory, next.getTimeMillis()));
     }
     header = next;
   }
