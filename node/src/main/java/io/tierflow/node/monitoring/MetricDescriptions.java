@@ -76,6 +76,8 @@ final class MetricDescriptions implements MeterFilter {
           entry(
               "standby.state.timestamp.seconds",
               "Unix time of the primary's state that a standby has; 0 while it loads a backup; -1 on other clusters"),
+          entry("lease.missing", "1 while this node refuses calls for lack of its lease"),
+          entry("fenced", "1 once a promotion has fenced the cluster"),
           entry("backup.interval.seconds", "Interval of the backup schedule, or 0"),
           entry("backup.failed", "1 if the last backup that has ended has failed"),
           entry("resize.planned.slots", "Slots that the running resize moves in all"),
