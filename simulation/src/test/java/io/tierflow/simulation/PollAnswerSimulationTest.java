@@ -2,6 +2,8 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
+import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
@@ -9,6 +11,7 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +102,26 @@ class PollAnswerSimulationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 10})
+  void pollGetsAJobWhoseRequestedTimeoutIsShorterThanItsTransit(long jobTimeoutMillis) {
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(1);
+    delayLinks(gateway, 12);
+    JobSelection selection =
+        io.tierflow.gateway.validation.Commands.selectJobs(
+            StreamActivatedJobsRequest.newBuilder()
+                .setType("work")
+                .setTimeout(jobTimeoutMillis)
+                .build());
+    Recorder poll = new Recorder();
+
+    StockWorkerModel.callGateway(
+        gateway, core -> core.pollJobs(selection, MAX_JOBS, NO_WAIT, poll));
+
+    assertThat(scenario.waitForResult(poll.answers).jobs()).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {NO_WAIT, 100, 2_000})
   void pollWhoseLeasesExpireInTransitIsNotToldThatNoJobExists(long timeoutMillis) {
     Machine gateway = scenario.getFollowers(1).getFirst();
@@ -142,6 +166,38 @@ class PollAnswerSimulationTest {
           .as("pause after %d ms", delayMillis)
           .hasSize(1);
     }
+  }
+
+  @Test
+  @ExpectedFailure(message = "answers of both polls")
+  void pollIsNotToldThatNoJobExistsWhileAPollOnAnotherNodeMayReturnIt() {
+    scenario = new Scenario(1, 5, 2);
+    scenario.disableRelays();
+    Machine slowLeader = scenario.getLeader(2);
+    Machine gateway =
+        scenario.getFollowers(1).stream()
+            .filter(machine -> !machine.equals(slowLeader))
+            .findFirst()
+            .orElseThrow();
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, 0));
+    // The first poll holds the job while it waits for the other partition.
+    scenario.network.addFilter((from, to, _) ->
+        from == slowLeader.getNodeId() && to == gateway.getNodeId()
+            ? Duration.ofMillis(600).toNanos()
+            : Filter.PASS);
+    Recorder first = new Recorder();
+    List<JobHandle> handles = new ArrayList<>();
+    StockWorkerModel.callGateway(
+        gateway, core -> handles.add(core.pollJobs(SELECTION, MAX_JOBS, NO_WAIT, first)));
+    scenario.runForMillis(100);
+
+    Answer second = pollJobs(scenario.getLeader(1), NO_WAIT);
+    StockWorkerModel.callGateway(gateway, _ -> handles.getFirst().close());
+    scenario.runForMillis(1_000);
+
+    assertThat(Stream.concat(first.answers.stream(), Stream.of(second)).toList())
+        .as("answers of both polls")
+        .isNotEqualTo(List.of(Answer.NO_JOBS));
   }
 
   @Test

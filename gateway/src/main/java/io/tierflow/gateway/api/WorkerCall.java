@@ -25,6 +25,11 @@ public final class WorkerCall {
           Outcome.UNAVAILABLE,
           "Jobs may exist, but this node could not reach all of them within the poll's time limit."
               + " No job was activated; retry");
+  private static final CallResult MISSED_JOBS =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "The poll's jobs could not be sent within their timeout, or their partition did not store"
+              + " the worker's name. They are available again; retry, or raise 'timeout'");
   private static final CallResult LATE_ANSWER =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
@@ -205,6 +210,11 @@ public final class WorkerCall {
     @Override
     public void onUnconfirmedBacklog() {
       replies.addReply(() -> listener.onFailure(UNCONFIRMED_BACKLOG));
+    }
+
+    @Override
+    public void onMissedJobs() {
+      replies.addReply(() -> listener.onFailure(MISSED_JOBS));
     }
 
     @Override

@@ -28,6 +28,11 @@ public interface JobReceiver {
     onJobs(List.of());
   }
 
+  /** Replaces {@link #onJobs} if the jobs that were leased for a poll could not be sent in time. */
+  default void onMissedJobs() {
+    onUnconfirmedBacklog();
+  }
+
   /** The gateway ended a stream or refused a new worker. The worker should use another node. */
   default void onStreamClosed() {}
 

@@ -224,7 +224,7 @@ final class PollWorker extends Worker {
       relocate();
     }
     close();
-    host.deferCallback(receiver::onUnconfirmedBacklog);
+    host.deferCallback(hasMissedJob ? receiver::onMissedJobs : receiver::onUnconfirmedBacklog);
   }
 
   @Override
@@ -241,7 +241,7 @@ final class PollWorker extends Worker {
   private void finishPoll(List<LeasedJob> jobs) {
     subscription.polling.changeActivity(this, jobs.size());
     close();
-    WorkerReport.deliverJobs(host, this, jobs, receiver::onUnconfirmedBacklog);
+    WorkerReport.deliverJobs(host, this, jobs, receiver::onMissedJobs);
   }
 
   @Override

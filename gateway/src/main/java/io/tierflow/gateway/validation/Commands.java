@@ -47,6 +47,9 @@ public final class Commands {
   /** Workers send whole stack traces, so a longer message is truncated instead of refused. */
   private static final int MAX_ERROR_MESSAGE_CHARS = 10_000;
 
+  /** A job is not delivered after its lease, which must therefore outlast up to two commits. */
+  private static final long MIN_JOB_TIMEOUT_MILLIS = 100;
+
   static final String OPERATION_REFERENCE = "operationReference";
 
   private static final int MAX_DENIAL_REASON_LENGTH = 1_000;
@@ -268,7 +271,7 @@ public final class Commands {
     Checks.requireCondition(timeoutMillis >= 1, "timeout must be at least 1 ms");
     return new JobSelection(
         Checks.requireName("type", type),
-        Checks.clampDuration(timeoutMillis),
+        Checks.clampDuration(Math.max(timeoutMillis, MIN_JOB_TIMEOUT_MILLIS)),
         Checks.checkFetchVariables(variables));
   }
 

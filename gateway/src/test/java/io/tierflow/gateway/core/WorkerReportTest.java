@@ -38,7 +38,7 @@ class WorkerReportTest {
     }
 
     @Override
-    public void onUnconfirmedBacklog() {
+    public void onMissedJobs() {
       answers.add("refusal");
     }
 
