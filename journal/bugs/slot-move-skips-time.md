@@ -8,7 +8,10 @@
   shifts to the instant of its header and returns. A reading of another term bounds nothing, so a header that is more than 2 s behind then waits for a resend.
 - **Rejected.** Continuing a slot at exactly the header's time: an outage of the target during a move would prolong each TTL.
 - **Cost.** One more resend, up to 1 s, if the target changes its leader beside such a header.
-- **Limit.** If an acknowledgement is delayed and the calendars also differ, the delay counts as elapsed, up to that difference.
+- **A delayed acknowledgement** at first still counted as elapsed if the calendars differed. From feature level 5, the chunk also has the header's age by the source's clock, which is a lower bound.
+  Unless that explains the header's time, the target waits for a resend whose bounds are within 2 s. Released slots therefore stay unavailable while each chunk takes over 2 s,
+  or each round trip if the calendars differ. See `MovedSlotTimeTest.delayOfTheLastAcknowledgementIsNoElapsedTime`.
+- **Limit.** Differences of up to 2 s still count as elapsed, because agreeing clocks have them.
 - **Test.** `ClockErrorTest.durationsContinueWhileTheLastChunkOfAMoveIsDelayed`.
 - **The last move.** Another independent model tester found that a source's new leader did not count released copies as slots, and so gave them no offset
   (`scripts/core/emptied-source-counts-clock-step.py`). It now does; see `durationsContinueInASourceThatHasReleasedItsLastSlots`.

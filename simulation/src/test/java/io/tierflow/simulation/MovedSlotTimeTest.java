@@ -49,6 +49,33 @@ class MovedSlotTimeTest {
     assertAllSlotsOmitStep(scenario, step);
   }
 
+  @Test
+  void delayOfTheLastAcknowledgementIsNoElapsedTime() {
+    Duration step = Duration.ofHours(2);
+    scenario.cluster.tolerateClockError(step);
+    List<Long> headerTimes = new ArrayList<>();
+    SimulatedNetwork.Filter drop =
+        scenario.dropMessages(envelope ->
+            envelope.getHandoff().getChunk().hasSourceHeader()
+                && headerTimes.add(scenario.scheduler.getNowNanos()));
+    SimulatedNetwork.Filter delay =
+        (_, _, envelope) ->
+            envelope.getHandoff().hasAck()
+                ? Duration.ofSeconds(6).toNanos()
+                : SimulatedNetwork.Filter.PASS;
+    scenario.network.addFilter(delay);
+    scenario.startResize(1);
+    scenario.cluster.waitUntil("a release", () -> !headerTimes.isEmpty(), Scenario.TIMEOUT);
+
+    scenario.cluster.getMachines().forEach(each -> each.getClock().setSkewMillis(step.toMillis()));
+    scenario.runForMillis(20_000);
+    scenario.network.removeFilter(delay);
+    scenario.network.removeFilter(drop);
+    scenario.waitForConvergence();
+
+    assertAllSlotsOmitStep(scenario, step);
+  }
+
   private boolean hasEngineWithoutSlots() {
     return scenario.cluster.getRunningNodes().stream()
         .flatMap(node -> node.getEngineStatuses().stream())

@@ -269,15 +269,27 @@ public final class PartitionClock {
         .build();
   }
 
-  /** An earlier time in the source's header is a delay or a lag. Only its age separates the two. */
+  /**
+   * An earlier time in the source's header is a delay or a lag. Only its age separates the two, and
+   * the bounds of that differ by the transit of the chunk and of the preceding acknowledgement.
+   */
   public boolean canMeasureLag(HandoffChunk lastChunk) {
-    return lastChunk.getTargetUptime().getTerm() == session.getTerm()
-        || counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() <= TOLERANCE_MILLIS;
+    long behindMillis = counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis();
+    long minAgeMillis = lastChunk.getHeaderAgeMillis();
+    return behindMillis - minAgeMillis <= TOLERANCE_MILLIS
+        || (lastChunk.getTargetUptime().getTerm() == session.getTerm()
+            && (!lastChunk.hasHeaderAgeMillis()
+                || getMaxAgeMillis(lastChunk) - minAgeMillis <= TOLERANCE_MILLIS));
+  }
+
+  private long getMaxAgeMillis(HandoffChunk lastChunk) {
+    return Math.max(0, lastUptimeMillis - lastChunk.getTargetUptime().getMillis());
   }
 
   /** Returns by how much the source's calendar time is certainly behind this one, or 0. */
   private long measureLagMillis(HandoffChunk lastChunk) {
-    long maxAgeMillis = Math.max(0, lastUptimeMillis - lastChunk.getTargetUptime().getMillis());
+    // The source's own measurement also holds if the uptime is of another term.
+    long maxAgeMillis = Math.max(lastChunk.getHeaderAgeMillis(), getMaxAgeMillis(lastChunk));
     long lagMillis =
         counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() - maxAgeMillis;
     return lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;

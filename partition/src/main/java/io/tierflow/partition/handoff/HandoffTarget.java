@@ -52,7 +52,6 @@ public final class HandoffTarget {
             .setHasLostChunks(nextSequence < chunk.getAcknowledgedSequence())
             .setFinished(isMoveClosed(chunk.getSlots(), attempt.getMoveEpoch()))
             .setDeploymentSequence(state.counters.deploymentSequence)
-            .setUptime(state.clock.getUptime())
             .setIsCongested(state.environment.congestion.isCongested())
             .build();
     HandoffMessage message =
@@ -64,10 +63,14 @@ public final class HandoffTarget {
     state.runAfterCommit(() -> state.pipeline.runAfterApply(() -> sendAck(fromNodeId, message)));
   }
 
-  /** The checkpoint is read only now, because it can rise until the chunk's entry is proposed. */
+  /**
+   * The checkpoint is read only now, because it can rise until the chunk's entry is proposed. So is
+   * the uptime, whose age widens the bounds of {@code PartitionClock.canMeasureLag}.
+   */
   private void sendAck(int nodeId, HandoffMessage message) {
-    Envelope envelope = state.counters.causalContext.createEnvelope().setHandoff(message).build();
-    state.environment.context.network().send(nodeId, envelope);
+    Envelope.Builder envelope = state.counters.causalContext.createEnvelope().setHandoff(message);
+    envelope.getHandoffBuilder().getAckBuilder().setUptime(state.clock.getUptime());
+    state.environment.context.network().send(nodeId, envelope.build());
   }
 
   /** Deletes the staged records of an aborted move, and closes it against late chunks. */
@@ -113,7 +116,7 @@ public final class HandoffTarget {
 
   private void stageChunk(HandoffChunk chunk) {
     if (chunk.hasSourceHeader() && !state.clock.canMeasureLag(chunk)) {
-      // The source resends it with the uptime from this term's acknowledgement.
+      // The source resends it with the uptime from this chunk's acknowledgement.
       return;
     }
     PendingEntry entry = state.pipeline.openEntry();

@@ -254,6 +254,9 @@ final class OutgoingHandoff {
           .getTargetUptimeBuilder()
           .setTerm(lastAck.getUptime().getTerm())
           .setMillis(lastAck.getUptime().getMillis() + headerUptimeMillis - lastAckUptimeMillis);
+      if (state.counters.causalContext.getFeatureLevel() >= 5) {
+        message.setHeaderAgeMillis(state.clock.getUptime().getMillis() - headerUptimeMillis);
+      }
     }
     int targetId = move.getTargetPartitionId();
     state.environment.sendToLeader(
