@@ -33,7 +33,8 @@ A join token from level 4 counts as the instance's clock.
 
 ## Evidence
 
-`OutageEquivalenceTest` now also holds every command of the outage until its end, and each later one for up to 4 minutes, so they arrive in any order. A further test compares that run with one in which all keys share the instance's slot.
+`OutageEquivalenceTest` now also holds every command of the outage until its end, then all commands in ten pauses of up to 30 s, and single ones for up to 4 minutes. A further test compares that run with one in which all keys share the instance's slot.
+My first version held each command on its own, and passed on 0.4.0: a resend overtook each held copy within a second.
 
 ## What remains
 

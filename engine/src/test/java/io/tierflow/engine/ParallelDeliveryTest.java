@@ -68,7 +68,11 @@ class ParallelDeliveryTest extends EngineFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"random number() > 0.7", "modulo(floor(now().second / 2), 3) = 0"})
+  @ValueSource(
+      strings = {
+        "random number() > 0.7",
+        "modulo(now().second, 2) = 1 and value > 5 and count(seen) = 1"
+      })
   void waitThatLoopsByChanceTakesConsecutiveMessages(String condition) {
     String model =
         MessageClient.createReceiver("single")
