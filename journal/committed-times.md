@@ -22,6 +22,7 @@ a command between slots carried that time as a delay, `sent_at - start`, which t
    A wait can still be late by the difference, if the receiver's clock is behind and a delay hides that.
 2. **Probes** only measure. An open that seems 500 ms old or early gets one if its channel has a message that may have expired since. A delivery gets one from 2 s, the size of a step of the calendar, so that a queue under overload does not double the deliveries.
 3. **Tokens** (`TokenTimes`). An input that is older than its instance's clock is a *late step*, and counts from its own time. A join stores the time of each waiting token, and a scope that of its latest completion. A token that passes either takes the later time.
+   An inclusive join also stores when a token that could reach it last went elsewhere. My first version used the whole scope, whose unrelated branches then postponed the wait.
    Other steps read none of this. Release 0.3.0 had such times without the clock, and they could not order inputs; the clock still does that.
 4. **Queues.** An open that is under 500 ms old still queues by arrival, unless that costs it a buffered message. Otherwise a clock that is 10 ms behind would let a later instance pass an acknowledged one.
    My first version compared the two starts instead of the age, and kept a delayed open behind 40 later ones.
@@ -38,6 +39,5 @@ My first version held each command on its own, and passed on 0.4.0: a resend ove
 
 ## What remains
 
-- An inclusive join with an unused flow counts from the latest completion in its scope, even of an unrelated branch. A completion does not record which joins it could have reached.
 - [A loop repeats a past date 50 times](bugs/repeated-past-date-misses-message.md) at one logical time.
 - A message for an existing wait still follows a deadline that fires while its delivery is delayed. Its publication is unanswered until then.

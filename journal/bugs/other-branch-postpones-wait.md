@@ -6,7 +6,7 @@
 
 **Cause.** Every wait began at the latest event time of its whole instance.
 
-**Fix.** [Each token has its own time](../committed-times.md#rules) in a late step. An inclusive join with an unused flow still counts from its whole scope, and has an expected failure.
+**Fix.** [Each token has its own time](../committed-times.md#rules) in a late step.
 
 **Cost.** 7 bytes per waiting join token, and 8 per running scope other than the process. Each completion updates its enclosing scopes.
 

@@ -195,9 +195,7 @@ class CommittedTimeTest extends EngineFixture {
     assertThat(runOutage(connectItems(START, REMOTE_WAIT, LAST_WAIT))).containsExactly("last");
   }
 
-  /** The instance does not store which of its branches could have reached the join. */
   @Test
-  @ExpectedFailure(message = "elements behind the join")
   void timerOfAnotherBranchDoesNotPostponeAnInclusiveJoinWithAnUnusedFlow() {
     String fork = createNode("inclusiveGateway", "fork");
     String join = createNode("inclusiveGateway", "join");

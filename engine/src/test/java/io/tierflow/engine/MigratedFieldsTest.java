@@ -25,11 +25,13 @@ class MigratedFieldsTest {
               """
               timers job join_tokens compensations start_event_index deadlocked_joins failed_events
               repetitions task_transition message_process_id result_names loop incident_key user_task
+              join_diversions
               """),
           entry("TimerRecord", "event_index cycle"),
           entry("JobRecord", "headers_json"),
           entry("IndexCount", "index"),
           entry("DeadlockedJoin", "gateway_index"),
+          entry("JoinDiversion", "gateway_index millis"),
           entry("FailedEvent", "event_index timer"),
           entry("TaskTransition", "properties"),
           entry("ResultNames", "names"),

@@ -9,6 +9,7 @@ public abstract sealed class FlowContainer extends Activity
   List<FlowNode> children = List.of();
   List<StartEvent> startEvents = List.of();
   List<EventSubProcess> eventSubProcesses = List.of();
+  List<InclusiveGateway> inclusiveJoins = List.of();
   @Nullable StartEvent noneStartEvent;
 
   FlowContainer(ElementHeader header) {
@@ -27,6 +28,11 @@ public abstract sealed class FlowContainer extends Activity
   /** Returns the start event without a trigger. A {@link SubProcess} always has one. */
   public final @Nullable StartEvent getNoneStartEvent() {
     return noneStartEvent;
+  }
+
+  /** Returns the inclusive gateways among the children that have several incoming flows. */
+  public final List<InclusiveGateway> getInclusiveJoins() {
+    return inclusiveJoins;
   }
 
   /** Returns the event sub-processes whose start events wait while this container is active. */

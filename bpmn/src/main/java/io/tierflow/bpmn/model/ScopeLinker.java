@@ -53,6 +53,8 @@ final class ScopeLinker {
       report.tryStep(() -> linkNode(child));
     }
     List<InclusiveGateway> gateways = selectChildren(InclusiveGateway.class);
+    container.inclusiveJoins =
+        gateways.stream().filter(gateway -> gateway.getIncoming().size() > 1).toList();
     if (!gateways.isEmpty() && !report.hasProblems()) {
       gateways.forEach(new Reachability(container)::linkGateway);
     }

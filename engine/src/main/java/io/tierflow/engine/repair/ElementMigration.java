@@ -273,6 +273,10 @@ final class ElementMigration {
         }
       }
     }
+    if (element.getDetails().getJoinDiversionsCount() > 0) {
+      // Without them, a wait behind a join can only begin earlier, and keeps its messages.
+      element.editDetails().clearJoinDiversions();
+    }
     if (element.getDetails().getJoinTokensCount() == 0) {
       return;
     }

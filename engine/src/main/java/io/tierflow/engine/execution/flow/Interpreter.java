@@ -7,6 +7,7 @@ import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.expression.VariableMappings;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.SequenceFlow;
@@ -71,8 +72,9 @@ public final class Interpreter {
   }
 
   public Element activateElement(Element scope, FlowNode node) {
-    // A scope without children has the time of the last one.
-    long tokenMillis = stepElement == null ? 0 : TokenTimes.getMillis(stepElement);
+    // A scope without children has the time of the last one. A join has that of its own tokens.
+    boolean isWaitingJoin = node instanceof InclusiveGateway && scope.equals(stepElement);
+    long tokenMillis = stepElement == null || isWaitingJoin ? 0 : TokenTimes.getMillis(stepElement);
     Element element = scope.addChild(node);
     TokenTimes.raiseMillis(element, tokenMillis);
     execution.getEventRecorder().recordActivation(element);
@@ -180,6 +182,7 @@ public final class Interpreter {
   }
 
   public void takeFlows(Element source, List<SequenceFlow> flows) {
+    TokenTimes.recordDiversions(source, flows);
     for (int index = 0; index < flows.size(); index++) {
       SequenceFlow flow = flows.get(index);
       execution.getState().getBudget().chargeStep();
@@ -442,6 +445,9 @@ public final class Interpreter {
       execution.getLifecycle().endInstance(element, isCompleted);
       resumeStepQueue(element.getInstance()).clearEntries();
     } else {
+      if (!isCompleted) {
+        TokenTimes.recordDiversions(element, List.of());
+      }
       scheduleElement(element.getParent());
     }
     if (element.findFirstChild() == null) {

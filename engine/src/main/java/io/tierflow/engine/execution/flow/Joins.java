@@ -67,8 +67,8 @@ public final class Joins {
 
   /** Activates {@code gateway} with the tokens that it has. */
   public static void fireGateway(FlowContext execution, Element scope, FlowNode gateway) {
-    // A branch that has ended elsewhere may have held the gateway.
-    TokenTimes.followScope(activateJoin(execution, scope, gateway), scope);
+    long diversionMillis = TokenTimes.takeDiversionMillis(scope, gateway);
+    TokenTimes.raiseMillis(activateJoin(execution, scope, gateway), diversionMillis);
     // Another gateway may be ready too, and this one may never end.
     execution.getInterpreter().scheduleElement(scope);
   }

@@ -1,8 +1,15 @@
 package io.tierflow.engine.execution.flow;
 
+import io.tierflow.bpmn.model.BpmnElement;
+import io.tierflow.bpmn.model.FlowContainer;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.InclusiveGateway;
+import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.schema.ElementDetails;
+import io.tierflow.engine.schema.JoinDiversion;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.InstanceClock;
+import java.util.List;
 
 /**
  * The logical time of a token, at which its waits begin: the latest event time among the inputs
@@ -55,6 +62,46 @@ public final class TokenTimes {
         scope = scope.getParent()) {
       scope.editDetails().setLatestCompletionMillis(millis);
     }
+  }
+
+  /**
+   * Notes the inclusive joins that have waited for {@code element}, but that its tokens on {@code
+   * flows} cannot reach.
+   */
+  static void recordDiversions(Element element, List<SequenceFlow> flows) {
+    Element scope = element.getParent();
+    if (!(scope.getNode() instanceof FlowContainer container)
+        || container.getInclusiveJoins().isEmpty()
+        || !element.getInstance().getClock().supportsLateSteps()) {
+      return;
+    }
+    for (InclusiveGateway join : container.getInclusiveJoins()) {
+      if (canReach(element.getNode(), join)
+          && flows.stream().noneMatch(flow -> canReach(flow, join))) {
+        long millis = Math.max(getMillis(element), takeDiversionMillis(scope, join));
+        scope
+            .editDetails()
+            .addJoinDiversionsBuilder()
+            .setGatewayIndex(join.getIndex())
+            .setMillis(millis);
+      }
+    }
+  }
+
+  /** Removes and returns the time of the latest diversion from {@code join}, or returns 0. */
+  static long takeDiversionMillis(Element scope, FlowNode join) {
+    for (int index = 0; index < scope.getDetails().getJoinDiversionsCount(); index++) {
+      JoinDiversion diversion = scope.getDetails().getJoinDiversions(index);
+      if (diversion.getGatewayIndex() == join.getIndex()) {
+        scope.editDetails().removeJoinDiversions(index);
+        return diversion.getMillis();
+      }
+    }
+    return 0;
+  }
+
+  private static boolean canReach(BpmnElement position, InclusiveGateway join) {
+    return join.getIncoming().stream().anyMatch(flow -> join.canReach(position, flow));
   }
 
   private static long getLatestMillis(Element scope) {
