@@ -76,6 +76,7 @@ final class MetricDescriptions implements MeterFilter {
           entry(
               "standby.state.timestamp.seconds",
               "Unix time of the primary's state that a standby has; 0 while it loads a backup; -1 on other clusters"),
+          entry("restoring", "1 on a standby, and during a restore"),
           entry("lease.missing", "1 while this node refuses calls for lack of its lease"),
           entry("fenced", "1 once a promotion has fenced the cluster"),
           entry("backup.interval.seconds", "Interval of the backup schedule, or 0"),
