@@ -21,6 +21,7 @@ import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -127,6 +128,19 @@ class SnapshotEquivalenceTest extends EngineFixture {
 
     cluster.featureLevel = 5;
     resolveWithThreeItems(key);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the tokens of an older loop")
+  void loopThatPrecedesLevel5GetsAToken() {
+    cluster.featureLevel = 4;
+    long key = deployAndStart("{}", LOOP);
+    cluster.featureLevel = 5;
+    cluster.runFor(100);
+
+    assertThat(replay.readStates().get(key).tokens())
+        .as("the tokens of an older loop")
+        .isEqualTo(Map.of("work", 1));
   }
 
   private void resolveWithThreeItems(long key) {
