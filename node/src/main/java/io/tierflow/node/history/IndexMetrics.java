@@ -29,7 +29,7 @@ final class IndexMetrics {
     this.searches = searches;
   }
 
-  /** An index that refuses searches has no counts, and is complete until the time 0. */
+  /** An index that loads, is full or fails has no counts, and is complete until the time 0. */
   void updateMeters() {
     Searches current = searches.get();
     IndexSummary summary;
