@@ -37,6 +37,21 @@ A join token from level 4 counts as the instance's clock.
 `OutageEquivalenceTest` now also holds every command of the outage until its end, then all commands in ten pauses of up to 30 s, and single ones for up to 4 minutes. A further test compares that run with one in which all keys share the instance's slot.
 My first version held each command on its own, and passed on 0.4.0: a resend overtook each held copy within a second.
 
+The test fails on 0.4.0 at seed 6. Seeds 1 to 5,000 pass; they ran before the rule for inclusive joins.
+With 0.4.0 and this release in one cluster, deliveries in transit continued through an upgrade, a pause and a rollback of their receiver.
+
+## Cost
+
+`ShipmentBenchmark 800`, old and new side by side on a busy machine. The new build also has this release's other changes to the engine.
+
+| Per message | 0.4.0 | Now |
+| --- | --- | --- |
+| `shipment`: CPU in three runs | 15.5, 16.5, 15.4 us | 17.5, 20.1, 17.4 us |
+| `shipment`: bytes written; allocated | 942; 15,000 | 954; 16,800 |
+| `relay`, only the first round: CPU; bytes written; allocated | 61.3 us; 2,209; 46,400 | 63.7 us; 2,232; 48,800 |
+
+Transactions, reads and puts are unchanged. The likely cause, not profiled, is that each completion in a sub-process parses and writes the details of its scopes. A plain field in the element's record would avoid that.
+
 ## What remains
 
 - [A loop repeats a past date 50 times](bugs/repeated-past-date-misses-message.md) at one logical time.
