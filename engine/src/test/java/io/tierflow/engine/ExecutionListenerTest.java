@@ -143,6 +143,42 @@ class ExecutionListenerTest extends EngineFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({"'', output copy=status, copy, 3", "'output copy=assert(a, false)', '', status, 1"})
+  void migratedCallActivityTakesAnEndListenersVariablesAsItsTargetDoes(
+      String sourceMapping, String targetMapping, String name, String expected) {
+    RepairClient repair = new RepairClient(client);
+    client.deployResource(
+        Models.createProcess(
+            "child",
+            createExtensions(createExecutionListeners("end first", "end last")),
+            connectItems(START, END)));
+    long key = deployAndStart("{'status':1}", createCaller(sourceMapping));
+    long targetKey = repair.deployProcess(PROCESS, createCaller(targetMapping));
+    client.completeJob("first", "{'status':3}");
+    LeasedJob last = client.activateJob("last");
+    assertThat(client.getVariables(last.getInstanceKey())).containsEntry("status", "3");
+
+    if (sourceMapping.isEmpty()) {
+      repair.migrateInstance(key, targetKey);
+      client.completeJob(last, "{}");
+    } else {
+      client.completeJob(last, "{}");
+      repair.migrateInstance(key, targetKey);
+      client.resolveIncident(client.getIncident(key).getIncidentKey());
+    }
+
+    assertThat(client.awaitResult(key)).containsEntry(name, expected);
+  }
+
+  private static String createCaller(String mapping) {
+    String extensions =
+        createExtensions(
+            "<zeebe:calledElement processId='child'/>",
+            mapping.isEmpty() ? "" : createMappings(mapping));
+    return connectItems(START, createNode("callActivity", "call", extensions));
+  }
+
+  @ParameterizedTest
   @CsvSource({"4, JOB_NO_RETRIES", "5, EXECUTION_LISTENER_NO_RETRIES"})
   void correctionReplacesTheVariablesOfAFailure(int featureLevel, String expectedType) {
     cluster.featureLevel = featureLevel;

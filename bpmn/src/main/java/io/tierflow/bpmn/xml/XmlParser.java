@@ -2,6 +2,7 @@ package io.tierflow.bpmn.xml;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -12,13 +13,10 @@ import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.transform.OutputKeys;
 import javax.xml.transform.Source;
-import javax.xml.transform.Transformer;
 import javax.xml.transform.TransformerException;
 import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import javax.xml.transform.stream.StreamSource;
 import javax.xml.validation.Schema;
@@ -89,19 +87,20 @@ public final class XmlParser {
   /** Returns a document that {@link #parseDefinitions} has accepted, in UTF-8. */
   public static byte[] convertToUtf8(byte[] xml) {
     try {
-      String encoding =
-          XMLInputFactory.newDefaultFactory()
-              .createXMLStreamReader(new ByteArrayInputStream(xml))
-              .getEncoding();
-      if (UTF_8.name().equalsIgnoreCase(encoding)) {
+      Document document = createFactory().newDocumentBuilder().parse(new ByteArrayInputStream(xml));
+      if (UTF_8
+          .name()
+          .equalsIgnoreCase(
+              requireNonNullElse(document.getXmlEncoding(), document.getInputEncoding()))) {
         return xml;
       }
       ByteArrayOutputStream output = new ByteArrayOutputStream();
-      Transformer copier = TransformerFactory.newDefaultInstance().newTransformer();
-      copier.setOutputProperty(OutputKeys.ENCODING, UTF_8.name());
-      copier.transform(new StreamSource(new ByteArrayInputStream(xml)), new StreamResult(output));
+      // The transformer would keep the encoding of a whole document.
+      TransformerFactory.newDefaultInstance()
+          .newTransformer()
+          .transform(new DOMSource(document.getDocumentElement()), new StreamResult(output));
       return output.toByteArray();
-    } catch (XMLStreamException | TransformerException e) {
+    } catch (ParserConfigurationException | SAXException | IOException | TransformerException e) {
       throw new IllegalArgumentException("The document is not well-formed", e);
     }
   }
@@ -123,17 +122,22 @@ public final class XmlParser {
     }
   }
 
-  private DocumentBuilder createBuilder(SchemaViolations violations) {
+  private static DocumentBuilderFactory createFactory() throws ParserConfigurationException {
     DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
-    factory.setSchema(schema);
     factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
     factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, "");
     factory.setAttribute("jdk.xml.maxElementDepth", MAX_ELEMENT_DEPTH);
     // Without a DOCTYPE nothing expands, and the default limits would count each &quot;.
     factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", 0);
     factory.setAttribute("jdk.xml.totalEntitySizeLimit", 0);
+    factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+    return factory;
+  }
+
+  private DocumentBuilder createBuilder(SchemaViolations violations) {
     try {
-      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      DocumentBuilderFactory factory = createFactory();
+      factory.setSchema(schema);
       DocumentBuilder builder = factory.newDocumentBuilder();
       builder.setErrorHandler(violations);
       return builder;

@@ -67,12 +67,15 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
   @Override
   public void onChildCompleted(FlowContext execution, Element element, Element child) {
     if (returnsAllVariables()) {
+      List<JsonVariable> result =
+          child.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES);
+      // Output mappings name what they take, so they may read the variables of end listeners.
+      boolean hasMappings = !activity.getOutputMappings().isEmpty();
       execution
           .getInterpreter()
           .applyResult(
               element,
-              child.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES));
-      child.getVariables().setLocal(ListenerVariables.listPending(child));
+              hasMappings ? result : ListenerVariables.revertEndListeners(element, result));
       return;
     }
     List<String> names = listLocalResultNames();

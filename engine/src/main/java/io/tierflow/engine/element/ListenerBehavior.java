@@ -1,7 +1,6 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.json.JsonVariable;
-import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.FlowContext;
@@ -36,9 +35,13 @@ record ListenerBehavior(Listener listener) implements Behavior {
     Element owner = element.getParent();
     List<JsonVariable> variables =
         Records.splitVariables(element.getDetails().getListenerVariables());
-    if (wouldReachCaller(owner) && execution.getTransaction().getFeatureLevel() >= 5) {
-      ListenerVariables.deferVariables(owner, variables);
-    } else if (listener.getEvent() == Listener.Event.START || owner.isProcess()) {
+    if (listener.getEvent() == Listener.Event.END
+        && owner.isProcess()
+        && !owner.isRoot()
+        && execution.getTransaction().getFeatureLevel() >= 5) {
+      ListenerVariables.recordEarlierValues(owner, variables);
+    }
+    if (listener.getEvent() == Listener.Event.START || owner.isProcess()) {
       owner.getVariables().setLocal(variables);
     } else {
       Interpreter.mergeOutputs(owner, variables);
@@ -47,15 +50,5 @@ record ListenerBehavior(Listener listener) implements Behavior {
     if (next != null && !owner.getDetails().getTaskTransition().hasDenialReason()) {
       execution.getInterpreter().activateElement(owner, next);
     }
-  }
-
-  /** A call activity with output mappings takes only what they name. */
-  private boolean wouldReachCaller(Element owner) {
-    return listener.getEvent() == Listener.Event.END
-        && owner.isProcess()
-        && !owner.isRoot()
-        && owner.getParent().getNode() instanceof CallActivity call
-        && call.propagatesAllChildVariables()
-        && call.getOutputMappings().isEmpty();
   }
 }

@@ -11,6 +11,7 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.LoopDefinition;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.execution.flow.Interpreter;
+import io.tierflow.engine.execution.flow.ListenerVariables;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
@@ -72,7 +73,10 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
         List<JsonVariable> variable =
             List.of(new JsonVariable(name, requireNonNull(element.getVariables().findLocal(name))));
         budget.chargeVariables(variable);
-        element.getParent().getVisibleVariables().mergeVariables(variable);
+        element
+            .getParent()
+            .getVisibleVariables()
+            .mergeVariables(ListenerVariables.revertEndListeners(element, variable));
       }
     }
   }

@@ -279,7 +279,7 @@ class HistorySearchTest extends ClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ISO-8859-1", "UTF-16", "windows-1252"})
+  @ValueSource(strings = {"ISO-8859-1", "UTF-16", "windows-1252", "utf8", "Cp1252"})
   void returnsAModelOfAnyEncodingInUtf8(String encoding) {
     String name = "Gebühr \"ß\" ".repeat(50);
     String xml =

@@ -1,34 +1,68 @@
 package io.tierflow.engine.execution.flow;
 
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.schema.EarlierValue;
 import io.tierflow.engine.state.instance.Element;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The variables that a listener's job sees, and that its owner's scope does not have. */
+/** Keeps the variables of listeners apart from those of their owners and of a caller. */
 public final class ListenerVariables {
   private ListenerVariables() {}
 
-  /** Returns those of a user task's change, or of a called process's earlier end listeners. */
+  /** Returns the variables of a user task's change, which the task does not have yet. */
   public static List<JsonVariable> listPending(Element owner) {
-    return Records.splitVariables(
-        owner.isProcess()
-            ? owner.getDetails().getListenerVariables()
-            : owner.getDetails().getTaskTransition().getVariables());
+    return Records.splitVariables(owner.getDetails().getTaskTransition().getVariables());
   }
 
-  /** {@code process} gets {@code variables} only after its caller has taken its result. */
-  public static void deferVariables(Element process, List<JsonVariable> variables) {
-    process.editDetails().setListenerVariables(joinVariables(listPending(process), variables));
+  /** Call before an end listener of the called {@code process} sets {@code variables}. */
+  public static void recordEarlierValues(Element process, List<JsonVariable> variables) {
+    Element call = process.getParent();
+    Set<String> recordedNames = mapEarlierValues(call).keySet();
+    for (JsonVariable variable : variables) {
+      if (!recordedNames.contains(variable.name())) {
+        byte[] value = process.getVariables().findLocal(variable.name());
+        call.editDetails()
+            .addValuesBeforeEndListenersBuilder()
+            .setName(variable.name())
+            .setValue(value == null ? ByteString.EMPTY : ByteString.copyFrom(value));
+      }
+    }
+  }
+
+  /**
+   * Returns the {@code result} of the process of {@code call} as it was before its end listeners.
+   */
+  public static List<JsonVariable> revertEndListeners(Element call, List<JsonVariable> result) {
+    if (call.getDetails().getValuesBeforeEndListenersCount() == 0) {
+      return result;
+    }
+    Map<String, ByteString> earlierValues = mapEarlierValues(call);
+    List<JsonVariable> reverted = new ArrayList<>();
+    for (JsonVariable variable : result) {
+      ByteString earlier = earlierValues.get(variable.name());
+      if (earlier == null) {
+        reverted.add(variable);
+      } else if (!earlier.isEmpty()) {
+        reverted.add(new JsonVariable(variable.name(), earlier.toByteArray()));
+      }
+    }
+    return reverted;
+  }
+
+  private static Map<String, ByteString> mapEarlierValues(Element call) {
+    return call.getDetails().getValuesBeforeEndListenersList().stream()
+        .collect(toMap(EarlierValue::getName, EarlierValue::getValue));
   }
 
   /**
@@ -37,7 +71,6 @@ public final class ListenerVariables {
    */
   public static void replaceHidingValues(Element listener, List<JsonVariable> updates) {
     Element owner = listener.getParent();
-    boolean isTaskChange = owner.getDetails().hasTaskTransition();
     List<JsonVariable> pending = listPending(owner);
     Set<String> pendingNames = pending.stream().map(JsonVariable::name).collect(toSet());
     Map<Boolean, List<JsonVariable>> updatesByIsPending =
@@ -46,17 +79,12 @@ public final class ListenerVariables {
             .collect(partitioningBy(update -> pendingNames.contains(update.name())));
     listener.getVariables().setLocal(updatesByIsPending.getOrDefault(false, List.of()));
     List<JsonVariable> pendingUpdates = updatesByIsPending.getOrDefault(true, List.of());
-    if (pendingUpdates.isEmpty() || (isTaskChange && !listener.hasIncident())) {
-      return;
-    }
-    listener.getVariables().setLocal(pendingUpdates);
-    if (isTaskChange) {
+    if (!pendingUpdates.isEmpty() && listener.hasIncident()) {
+      listener.getVariables().setLocal(pendingUpdates);
       owner
           .editDetails()
           .getTaskTransitionBuilder()
           .setVariables(joinVariables(pending, pendingUpdates));
-    } else {
-      deferVariables(owner, pendingUpdates);
     }
   }
 
@@ -64,6 +92,6 @@ public final class ListenerVariables {
     Map<String, JsonVariable> variablesByName = new LinkedHashMap<>();
     Stream.concat(earlier.stream(), later.stream())
         .forEach(variable -> variablesByName.put(variable.name(), variable));
-    return ByteString.copyFrom(JsonDocuments.joinObject(List.copyOf(variablesByName.values())));
+    return Records.joinVariables(List.copyOf(variablesByName.values()));
   }
 }
