@@ -43,7 +43,7 @@ Partitions load independently and cannot go back, so a point with one unreadable
 | Partitions keep checked objects until the point reaches them | It closes the window between check and load, but a backup does not fit in memory |
 | **The control leader reads each file first, 64 at a time** | Chosen. It changes no message, so it also works at level 4. One node reads the whole log and each replacing backup, which was not measured at full size |
 
-A file that expires between check and load implies a newer backup, which replaces the point. One that is damaged in that window, with the primary gone, still leaves a standby that cannot be promoted.
+A file that expires between check and load implies a newer backup, which replaces the point. One that is damaged in that window, with the primary gone, still leaves a standby that cannot be promoted; `StandbyDamageTest` has that as an expected failure.
 
 ## Deletion
 

@@ -7,4 +7,4 @@ Found by `RandomArchiveTest`, seed 168, which restarts a majority with clocks ni
 **Cause.** A record had the control group's agreed clock, and the search for a time is binary. Two records from the future ended it.
 
 **Fix.** A record's time is at most that of the partitions' first entries after the cut. Their time does not follow a step that nothing has verified. Clamping each time to the one before
-it would have kept the wrong one for nine months. `ArchiveTest.restoreToATimePassesRecordsFromClocksThatWereAhead` fails without it.
+it would have kept the wrong one for nine months. `ArchiveTest.restoreToATimePassesRecordsFromClocksThatWereAhead` failed without it, until [the search learned of steps](late-clock-makes-restore-pass-its-time.md).

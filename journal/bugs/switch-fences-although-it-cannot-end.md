@@ -8,6 +8,6 @@
 
 **Fix.** A promotion that waits for the primary is refused before its fence in both cases. With `--primary-stopped` the standby serves the last point of its own level.
 
-**Cost.** That failover gives up what the archive has at the higher level. The command prints the time of its state, and a restore still has the rest.
+**Cost.** The check is the standby's, so one that still runs 0.4.0 keeps the bug. That failover gives up what the archive has at the higher level. The command prints the time of its state, and a restore still has the rest.
 
 **Test.** `ArchiveClockTest.promotionIsRefusedWhileTheStandbysClocksDisagree`, `standbyBelowThePrimarysLevelRefusesASwitchAndFailsOver`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.BackupSettings;
 import io.tierflow.protocol.schema.Standby;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.workload.Commands;
@@ -47,6 +48,22 @@ class StandbyDamageTest {
     archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
 
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  /** Other partitions have passed the object, and no backup follows it. */
+  @Test
+  @ExpectedFailure(message = "a promotion ends")
+  void failoverEndsIfAnObjectIsDamagedBetweenItsCheckAndItsLoad() {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.waitForPoint();
+    archive.damageObject(ArchiveTest.LOG_OBJECTS);
+    standbyStore.failCalls(_ -> false);
+    archive.stopPrimary();
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+
+    assertThat(readValue(archive.backups, instanceKey)).isPositive();
   }
 
   @Test
