@@ -37,6 +37,7 @@ import io.tierflow.protocol.schema.InstanceFilter;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,23 @@ class BatchTest extends EngineFixture {
           + createScript("add", "count", "=count + 1");
 
   private final RepairClient repair = new RepairClient(client);
+
+  @Test
+  void idempotencyKeySurvivesTheUpgradeAndThenCoversTheFilter() {
+    cluster.featureLevel = 4;
+    long earlyKey = createKeyedBatch(1, selectProcess("a"));
+    // The previous release looks a repeat up without its filter.
+    assertThat(createKeyedBatch(1, selectProcess("b"))).isEqualTo(earlyKey);
+
+    cluster.featureLevel = 5;
+    long laterKey = createKeyedBatch(2, selectProcess("a"));
+
+    assertThat(createKeyedBatch(1, selectProcess("a"))).isEqualTo(earlyKey);
+    assertThat(createKeyedBatch(2, selectProcess("a").setIncludesCalledInstances(true)))
+        .isEqualTo(laterKey)
+        .isNotEqualTo(earlyKey);
+    assertThat(createKeyedBatch(2, selectProcess("b"))).isNotIn(earlyKey, laterKey);
+  }
 
   @Test
   void cancelsTheMatchingInstancesThatPrecedeIt() {
@@ -515,8 +533,19 @@ class BatchTest extends EngineFixture {
         .containsExactly(state, completedCount, failedCount);
   }
 
+  private long createKeyedBatch(long id, BatchDefinition.Builder definition) {
+    return createBatch(
+        client
+            .startRequest(Batches.HOME_SLOT)
+            .setRequestId(RequestId.newBuilder().setHigh(id).setClientSupplied(true)),
+        definition.setResolveWithRetries(1));
+  }
+
   private long createBatch(BatchDefinition.Builder definition) {
-    Request.Builder request = client.startRequest(Batches.HOME_SLOT);
+    return createBatch(client.startRequest(Batches.HOME_SLOT), definition);
+  }
+
+  private long createBatch(Request.Builder request, BatchDefinition.Builder definition) {
     BatchChange.Creation.Builder creation =
         request.getChangeBatchBuilder().getCreateBuilder().setDefinition(definition);
     IntStream.of(0, MemoryCluster.HALF)

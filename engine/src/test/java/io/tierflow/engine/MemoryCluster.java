@@ -135,6 +135,7 @@ final class MemoryCluster {
   long requestDelayMillis;
   long maxScanBytes;
   long maxUnreservedPageBytes;
+  long maxUnreservedPrefetchBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
 
   /** The other gateways answer pings at once. */

@@ -36,6 +36,7 @@ final class MemoryTransaction implements Transaction {
   private long writtenBytes;
   private long reservedBytes;
   private long pageBytes;
+  private long prefetchedBytes;
   private final Set<ByteString> pageKeys = new LinkedHashSet<>();
 
   private final MemoryCluster cluster;
@@ -137,6 +138,9 @@ final class MemoryTransaction implements Transaction {
   public void prefetchKey(ByteString key) {
     loadedKeys.add(key);
     recordLoad(key);
+    prefetchedBytes += cluster.values.getOrDefault(key, ByteString.EMPTY).size();
+    cluster.maxUnreservedPrefetchBytes =
+        Math.max(cluster.maxUnreservedPrefetchBytes, prefetchedBytes - reservedBytes);
   }
 
   @Override
@@ -154,7 +158,9 @@ final class MemoryTransaction implements Transaction {
 
   @Override
   public List<Integer> measureRecords(List<ByteString> keys) {
-    return keys.stream().map(key -> cluster.values.get(key).size()).toList();
+    return keys.stream()
+        .map(key -> cluster.values.getOrDefault(key, ByteString.EMPTY).size())
+        .toList();
   }
 
   @Override

@@ -30,8 +30,10 @@ import io.tierflow.protocol.schema.MigrationPlan;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskView;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -361,17 +363,29 @@ class MigrationTest extends EngineFixture {
   @ValueSource(ints = {4, 5})
   void removedOutputMappingPropagatesOnlyTheResultOrIsRefused(int featureLevel) {
     cluster.featureLevel = featureLevel;
-    String mappings = createMappings("input secret=1", "output total=" + InstanceDriver.FAILING);
+    String mappings =
+        createMappings(
+            "input secret=1",
+            "input weight=1",
+            "input unit=1",
+            "output total=" + InstanceDriver.FAILING);
     long key = deployAndStart("{}", connectItems(START, createTask("a", mappings)));
-    client.completeJob("a", "{'cost':5,'secret':2}");
-    long targetKey = repair.deployProcess(PROCESS, SINGLE_TASK);
+    String result = "{'cost':5,'secret':2,'weight':12}";
+    client.completeJob("a", result);
+    long targetKey =
+        repair.deployProcess(
+            PROCESS, connectItems(START, createTask("a", createMappings("input secret=1"))));
+    long plainKey = client.createInstance(PROCESS, "k", "{}");
+    client.completeJob("a", result);
 
     if (featureLevel == 4) {
       assertRejected(key, createPlan(targetKey), FAILED_PRECONDITION, "Correct the mappings");
     } else {
       repair.migrateInstance(key, targetKey);
       client.resolveIncident(client.getIncident(key).getIncidentKey());
-      assertThat(client.awaitResult(key)).isEqualTo(Map.of("cost", "5"));
+      assertThat(client.awaitResult(key))
+          .isEqualTo(client.awaitResult(plainKey))
+          .isEqualTo(Map.of("cost", "5", "weight", "12"));
     }
   }
 
@@ -394,6 +408,72 @@ class MigrationTest extends EngineFixture {
     assertRejected(key, createPlan(targetKey), FAILED_PRECONDITION, "has not recorded");
     repair.migrateInstance(key, targetKey, "a=");
     repair.migrateInstance(earlyKey, targetKey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"declined", "a"})
+  void activeTaskInACycleGetsAHandler(String cycleStartId) {
+    String model =
+        connectItems(START, createTask("a"), createTask("b"))
+            + createBoundary("declined", "a", true, Models.ERROR)
+            + connectItems(cycleStartId, createTask("retry"), "a");
+    long key = deployAndStart("{}", model);
+    long targetKey = repair.deployProcess(PROCESS, model, createCompensationOfA());
+
+    if (cycleStartId.equals("a")) {
+      assertRejected(key, createPlan(targetKey), FAILED_PRECONDITION, "has not recorded");
+      repair.migrateInstance(key, targetKey, "a=");
+    } else {
+      repair.migrateInstance(key, targetKey);
+    }
+    client.completeJob("a", "{}");
+    client.completeJob("b", "{}");
+
+    assertThat(client.activateJobs("refund")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "a completion before the migration")
+  void activityThatAnotherTokenHasPassedIsCompensatedOrRefused() {
+    String model =
+        connectItems(START, createNode("parallelGateway", "fork"), createTask("a"), createTask("b"))
+            + connectItems("fork", createTask("late"), "a");
+    long key = deployAndStart("{}", model);
+    client.completeJob("a", "{}");
+    long targetKey = repair.deployProcess(PROCESS, model, createCompensationOfA());
+
+    if (client.sendRequest(repair.createMigrateRequest(key, createPlan(targetKey))).getStatus()
+        != FAILED_PRECONDITION) {
+      client.completeJob("b", "{}");
+      assertThat(client.activateJobs("refund")).as("a completion before the migration").hasSize(1);
+    }
+  }
+
+  private static String createCompensationOfA() {
+    return connectItems(
+            "b", createNode("intermediateThrowEvent", "throw", "<compensateEventDefinition/>"))
+        + MigrationEquivalenceTest.createHandler("a", "refund");
+  }
+
+  @Test
+  void parallelLoopTakesACorrectedCompletionCondition() {
+    UnaryOperator<String> createModel =
+        name ->
+            connectItems(
+                START,
+                createNode(
+                    "serviceTask",
+                    "a",
+                    createExtensions(createJobType("a")),
+                    createLoop(false, "", "=numberOfCompletedInstances >= " + name)),
+                createTask("b"));
+    long key = deployAndStart("{'items':[1,2,3],'threshold':1}", createModel.apply("treshold"));
+    client.completeJob(client.activateJobs("a").getFirst(), "{}");
+
+    repair.migrateInstance(key, repair.deployProcess(PROCESS, createModel.apply("threshold")));
+    client.resolveIncident(client.getIncident(key).getIncidentKey());
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("b");
   }
 
   @Test

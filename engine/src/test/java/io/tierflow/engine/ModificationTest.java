@@ -22,6 +22,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.ElementMove;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
@@ -333,6 +334,36 @@ class ModificationTest extends EngineFixture {
     client.completeJob("book", "{}");
 
     assertRejected(key, createMove("throw", "throw"), INVALID_ARGUMENT, "has started its handlers");
+    Modification.Builder move = createMove("throw", "x");
+    move.getMovesBuilder(0).setAncestorRule(ElementMove.AncestorRule.INFERRED);
+    assertRejected(key, move, INVALID_ARGUMENT, "belongs to a compensation handler");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "endEvent, true",
+    "endEvent, false",
+    "intermediateThrowEvent, true",
+    "intermediateThrowEvent, false"
+  })
+  void escalationIsSkippedUnlessItWouldInterrupt(String type, boolean isInterrupting) {
+    String listener = createExtensions(Models.createListeners("execution", "start log"));
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                Models.createSubProcess("sub", createNode(type, "x", listener, Models.ESCALATION)),
+                createTask("after")),
+            Models.createBoundary("caught", "sub", isInterrupting, Models.ESCALATION));
+    Modification.Builder skip = Modification.newBuilder().addSkips(selectId("x"));
+
+    if (isInterrupting) {
+      assertRejected(key, skip, INVALID_ARGUMENT, "cannot be skipped");
+    } else {
+      repair.modifyInstance(key, skip);
+      assertThat(client.getActiveElementIds(key)).containsExactly("after");
+    }
   }
 
   @Test

@@ -18,7 +18,9 @@ import static io.tierflow.protocol.schema.Response.Status.FAILED_PRECONDITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
+import io.tierflow.protocol.schema.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An instruction applies to each instance of its element, which multiplies its memory and reads.
@@ -95,6 +98,35 @@ class RepairLimitTest extends EngineFixture {
     repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("x")));
 
     assertThat(cluster.statistics.maxAttemptCount).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "field0"})
+  void localVariablesArePrefetchedOnlyWithinReservedMemory(String addedExpression) {
+    long key = startLoop(40, createTask("x"));
+    String draft =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "'field%d':'%s'".formatted(index, "x".repeat(1_000)))
+            .collect(Collectors.joining(",", "{", "}"));
+    for (LeasedJob job : client.activateJobs("x")) {
+      Request.Builder request = client.startRequestForKey(key);
+      request
+          .getSetVariablesBuilder()
+          .setElementInstanceKey(job.getElementInstanceKey())
+          .setLocal(true)
+          .setVariables(TestClient.toJson(draft));
+      client.sendAndExpectOk(request);
+    }
+    String added = createTask("added", createMappings("input y=" + addedExpression));
+    long targetKey = repair.deployProcess(PROCESS, createModel("", createTask("x"), added));
+    cluster.missProbability = 1;
+    cluster.statistics.resetCounters();
+
+    repair.migrateInstance(key, targetKey);
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("x")));
+
+    assertThat(cluster.maxUnreservedPrefetchBytes).isLessThan(500_000);
+    assertThat(cluster.statistics.maxAttemptCount).isLessThan(30);
   }
 
   static List<String> listWaitingElements() {

@@ -45,6 +45,16 @@ public final class VariableMappings {
     return mappings.isEmpty();
   }
 
+  /** Returns whether a mapping assigns the variable {@code name} or one of its properties. */
+  public boolean assignsVariable(String name) {
+    for (Mapping mapping : mappings) {
+      if (mapping.targetPath().getFirst().equals(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Evaluates the mappings in order, and returns the top-level variables to write, each name once.
    *

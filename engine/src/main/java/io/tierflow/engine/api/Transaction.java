@@ -98,8 +98,9 @@ public interface Transaction {
   <T> T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder);
 
   /**
-   * Returns the sizes of records that exist, and that earlier transactions wrote and none replaces.
-   * Another thread reads them one at a time, so they count against no limit on reads or memory.
+   * Returns the sizes of records that earlier transactions wrote, with 0 for an absent one. A size
+   * can precede a later replacement. Another thread reads the records one at a time, so they count
+   * against no limit on reads or memory.
    */
   List<Integer> measureRecords(List<ByteString> keys);
 

@@ -62,10 +62,11 @@ public final class RequestRecords {
 
   public @Nullable Response findResponse(Transaction transaction, Request request) {
     ByteString key = createKey(transaction, request);
-    if (getOperationSuffix(request).length == 0) {
+    if (getOperationSuffix(transaction, request).length == 0) {
       return readUnexpired(transaction, key);
     }
-    // Formats 1 and 2 stored all operations of a command under the key without a suffix.
+    // Formats 1 and 2 stored all operations of a command under the key without a suffix, and
+    // feature level 4 all creations of batches.
     ByteString sharedKey = startKey(transaction, request).build();
     transaction.prefetchKey(sharedKey);
     Response response = readUnexpired(transaction, key);
@@ -136,7 +137,7 @@ public final class RequestRecords {
 
   private ByteString createKey(Transaction transaction, Request request) {
     KeyBuilder key = startKey(transaction, request);
-    byte[] suffix = getOperationSuffix(request);
+    byte[] suffix = getOperationSuffix(transaction, request);
     return (suffix.length == 0 ? key : key.addBytes(suffix)).build();
   }
 
@@ -152,7 +153,7 @@ public final class RequestRecords {
    * Distinguishes the operations of the client API that share a command, and therefore the id that
    * an idempotency key gives them. The result is part of the disk format.
    */
-  private static byte[] getOperationSuffix(Request request) {
+  private static byte[] getOperationSuffix(Transaction transaction, Request request) {
     if (!request.getRequestId().getClientSupplied()) {
       return NO_SUFFIX;
     }
@@ -166,6 +167,14 @@ public final class RequestRecords {
       case COMMAND_NOT_SET -> CORRELATION_SUFFIX;
       case UPDATE_JOB ->
           new byte[] {(byte) ((update.hasRetries() ? 1 : 0) | (update.hasTimeoutMillis() ? 2 : 0))};
+      // The gateway sets the cleared field by its feature level, which can change between repeats.
+      case CHANGE_BATCH ->
+          request.getChangeBatch().hasCreate() && transaction.getFeatureLevel() >= 5
+              ? request.getChangeBatch().getCreate().getDefinition().toBuilder()
+                  .clearIncludesCalledInstances()
+                  .build()
+                  .toByteArray()
+              : NO_SUFFIX;
       default -> NO_SUFFIX;
     };
   }

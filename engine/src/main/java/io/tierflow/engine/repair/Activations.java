@@ -155,6 +155,15 @@ final class Activations {
         : ancestor;
   }
 
+  /**
+   * Returns whether {@code elementId} is or lies in a handler that does not contain {@code source}.
+   */
+  boolean entersHandler(Element source, String elementId) throws Rejection {
+    List<FlowNode> path = listPath(getNode(elementId));
+    int handlerDepth = findHandlerDepth(path);
+    return handlerDepth >= 0 && !listPath(source.getNode()).contains(path.get(handlerDepth));
+  }
+
   private static List<FlowNode> listPath(FlowNode node) {
     List<FlowNode> path = ElementSearch.listScopes(node);
     path.add(node);

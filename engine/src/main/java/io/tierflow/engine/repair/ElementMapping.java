@@ -88,7 +88,7 @@ public final class ElementMapping {
 
   /** Returns the target of the active node {@code source}, which must be able to keep its state. */
   FlowNode mapActiveNode(FlowNode source) throws Rejection {
-    BpmnElement mapped = findTarget(source);
+    BpmnElement mapped = findActiveTarget(source);
     if (mapped == null) {
       throw createInvalidState(
           source instanceof Listener
@@ -194,12 +194,35 @@ public final class ElementMapping {
     if (source instanceof Listener listener) {
       return findTargetListener(listener);
     }
-    BpmnElement mapped =
-        target
-            .process()
-            .findElement(
-                targetIdsBySourceId.getOrDefault(
-                    source.getId(), mapsEqualIds ? source.getId() : ""));
+    return findTargetById(
+        source,
+        targetIdsBySourceId.getOrDefault(source.getId(), mapsEqualIds ? source.getId() : ""));
+  }
+
+  /**
+   * An active activity needs a target. If the one with its id adds a compensation handler, the
+   * removal of its mapping therefore only gives up its earlier completions.
+   */
+  private @Nullable BpmnElement findActiveTarget(FlowNode source) {
+    BpmnElement mapped = findTarget(source);
+    return mapped == null
+            && mapsEqualIds
+            && addsHandler(
+                source.getFlowScope() instanceof MultiInstanceBody body ? body : source,
+                target.process().findElement(source.getId()))
+        ? findTargetById(source, source.getId())
+        : mapped;
+  }
+
+  static boolean addsHandler(@Nullable BpmnElement source, @Nullable BpmnElement mapped) {
+    return source instanceof Activity activity
+        && activity.getCompensationHandler() == null
+        && mapped instanceof Activity mappedActivity
+        && mappedActivity.getCompensationHandler() != null;
+  }
+
+  private @Nullable BpmnElement findTargetById(BpmnElement source, String targetId) {
+    BpmnElement mapped = target.process().findElement(targetId);
     // The inner activity of a loop has the id of its body.
     return source.getFlowScope() instanceof MultiInstanceBody
             && mapped instanceof MultiInstanceBody body
@@ -211,7 +234,9 @@ public final class ElementMapping {
   private @Nullable Listener findTargetListener(Listener source) {
     FlowNode owner = requireNonNull(source.getFlowScope());
     Listener mapped =
-        findTarget(owner) instanceof FlowNode node ? node.findListener(source.getEvent()) : null;
+        findActiveTarget(owner) instanceof FlowNode node
+            ? node.findListener(source.getEvent())
+            : null;
     for (Listener earlier = owner.findListener(source.getEvent());
         earlier != null && mapped != null && !earlier.equals(source);
         earlier = earlier.getNext()) {

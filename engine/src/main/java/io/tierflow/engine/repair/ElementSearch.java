@@ -2,13 +2,16 @@ package io.tierflow.engine.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.Gateway;
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -83,7 +86,12 @@ public final class ElementSearch {
   List<Element> listElements(Predicate<Element> isSearched) throws Rejection {
     List<Element> elements = new ArrayList<>();
     elements.add(process);
+    int levelEndIndex = 0;
     for (int index = 0; index < elements.size(); index++) {
+      if (index == levelEndIndex) {
+        levelEndIndex = elements.size();
+        prefetchFirstChildren(elements.subList(index, levelEndIndex), isSearched);
+      }
       Element scope = elements.get(index);
       long previousKey = scope.getKey();
       for (Element child = isSearched.test(scope) ? scope.findFirstChild() : null;
@@ -95,7 +103,7 @@ public final class ElementSearch {
         previousKey = child.getKey();
         if (!child.isProcess() || !child.isLive()) {
           elements.add(child);
-          prepareDescent(child, isSearched, elements.size());
+          reserveElements(elements.size());
         }
         if (elements.size() > MAX_ELEMENT_COUNT) {
           throw AtomicChange.createInvalidState(
@@ -108,23 +116,58 @@ public final class ElementSearch {
   }
 
   /** A parked command keeps what it has read, so a long search reserves memory for that. */
-  private void prepareDescent(Element element, Predicate<Element> isSearched, int elementCount) {
-    if (isLarge(process) && isSearched.test(element)) {
-      element.prefetchFirstChild();
-    }
+  private void reserveElements(int elementCount) {
     long byteCount = (long) elementCount * RepairBudget.ENTRY_BYTES;
     if (byteCount % RepairBudget.UNRESERVED_BYTES == 0) {
-      process.getInstance().getState().getTransaction().reserveMemory(byteCount);
+      getTransaction().reserveMemory(byteCount);
+    }
+  }
+
+  private void prefetchFirstChildren(List<Element> scopes, Predicate<Element> isSearched) {
+    if (isLarge(process)) {
+      List<ByteString> keys = new ArrayList<>();
+      scopes.stream().filter(isSearched).forEach(scope -> scope.collectFirstChildKey(keys));
+      prefetchKeys(keys);
     }
   }
 
   /**
    * Loads the records of {@code elements} in one round of reads, since each miss repeats a repair.
    */
-  void prefetchRecords(Collection<Element> elements) {
+  void prefetchRecords(Collection<Element> elements, Predicate<Element> readsColdVariables) {
     if (isLarge(process)) {
-      elements.forEach(Element::prefetchOwnRecords);
+      List<ByteString> keys = new ArrayList<>();
+      elements.forEach(
+          element -> element.collectRecordKeys(keys, readsColdVariables.test(element)));
+      prefetchKeys(keys);
     }
+  }
+
+  /**
+   * Prefetches, within reserved memory, as many of {@code keys} as the transaction may still read.
+   * Each record can have megabytes, and no limit covers a prefetch itself.
+   */
+  private void prefetchKeys(List<ByteString> keys) {
+    if (keys.size() <= MAX_UNPREFETCHED_COUNT) {
+      return;
+    }
+    Transaction transaction = getTransaction();
+    List<Integer> sizes = transaction.measureRecords(keys);
+    long maxByteCount =
+        Limits.MAX_TRANSACTION_READ_BYTES - transaction.getWorkMeter().getReadBytes();
+    long byteCount = 0;
+    int keyCount = 0;
+    while (keyCount < keys.size() && byteCount <= maxByteCount) {
+      byteCount += sizes.get(keyCount++);
+    }
+    if (byteCount > RepairBudget.UNRESERVED_BYTES) {
+      transaction.reserveMemory(byteCount);
+    }
+    keys.subList(0, keyCount).forEach(transaction::prefetchKey);
+  }
+
+  private Transaction getTransaction() {
+    return process.getInstance().getState().getTransaction();
   }
 
   private static boolean isLarge(Element process) {

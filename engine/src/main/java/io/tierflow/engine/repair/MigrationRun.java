@@ -38,7 +38,12 @@ public final class MigrationRun {
             .setTargetDefinitionKey(target.getKey());
     List<ElementMigration> migrations = new ArrayList<>();
     List<Element> elements = listElementsAfterRemovals();
-    new ElementSearch(process).prefetchRecords(elements);
+    // A scope looks up in its cold record each variable that only the target reads.
+    boolean readsNewVariables =
+        target.process().getIndexTable().variableNames().stream()
+            .anyMatch(name -> source.process().getReferencedVariableIndex(name) < 0);
+    new ElementSearch(process)
+        .prefetchRecords(elements, element -> readsNewVariables || Skips.hasResult(element));
     new UnrecordedCompletions().checkNewHandlers(process, elements, mapping);
     RepairBudget budget = new RepairBudget(execution.getTransaction());
     for (Element element : elements) {

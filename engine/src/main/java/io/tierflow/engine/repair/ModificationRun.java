@@ -91,7 +91,7 @@ public final class ModificationRun {
     if (terminatedIds.isEmpty() && modification.getActivationsCount() == 0) {
       throw createInvalidState("none of the selected elements is active");
     }
-    new ElementSearch(process).prefetchRecords(terminatedElements);
+    new ElementSearch(process).prefetchRecords(terminatedElements, _ -> false);
     recordOperation(
         Operation.newBuilder()
             .setBatchKey(batchKey)
@@ -211,6 +211,12 @@ public final class ModificationRun {
       throw createInvalidArgument(
           "%s has started its handlers, which cannot be started again by '%s'. Move the handlers instead"
               .formatted(source, targetId));
+    }
+    if (Compensations.isThrowEvent(source.getNode())
+        && activations.entersHandler(source, targetId)) {
+      throw createInvalidArgument(
+          "'%s' belongs to a compensation handler, which has no successor without %s. Move the running handler, or activate '%s' beside it"
+              .formatted(targetId, source, targetId));
     }
     switch (move.getAncestorRule()) {
       case SOURCE_PARENT ->

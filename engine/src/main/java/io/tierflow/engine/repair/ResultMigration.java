@@ -3,6 +3,7 @@ package io.tierflow.engine.repair;
 import static io.tierflow.engine.repair.AtomicChange.createInvalidState;
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CallActivity;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * mappings and loop have decided which variables are local.
  */
 record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget) {
-  /** Gives an instance of a loop the local variables from which the target's loop reads. */
+  /**
+   * Gives an instance of a loop the local variables from which the target's output element reads. A
+   * completion condition stores nothing, and reads the variables of the time of its evaluation.
+   */
   void migrateLoopVariables() throws Rejection {
     LoopDefinition before = findLoop(sourceNode);
     if (before == null) {
@@ -37,9 +41,14 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
     if (!Objects.equals(before.outputElementVariable(), outputName)) {
       removeOutputVariable(before);
     }
-    for (String name : after.listResultNames()) {
+    Expression outputElement = after.outputElement();
+    if (outputElement == null) {
+      return;
+    }
+    for (String name : outputElement.getVariableNames()) {
       boolean isOutput = name.equals(outputName);
-      if (!element.getVariables().definesVariable(name)
+      if (after.readsResult(name)
+          && !element.getVariables().definesVariable(name)
           && (isOutput || !(sourceNode instanceof FlowContainer))
           && !readsMergedResult(name, before)
           && isOutput) {
@@ -67,9 +76,8 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
     if (targetNode instanceof CallActivity call && !call.propagatesAllChildVariables()) {
       return;
     }
-    LoopDefinition loop = findLoop(targetNode);
     for (String name : names) {
-      if (loop == null || !name.equals(loop.outputElementVariable())) {
+      if (!declaresVariable(targetNode, name)) {
         List<JsonVariable> variable =
             List.of(new JsonVariable(name, requireNonNull(element.getVariables().findLocal(name))));
         budget.chargeVariables(variable);
@@ -81,6 +89,18 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
     }
   }
 
+  /** Returns whether {@code name} is local in each instance of {@code node}, as is its result. */
+  private static boolean declaresVariable(FlowNode node, String name) {
+    LoopDefinition loop = findLoop(node);
+    return node.getInputMappings().assignsVariable(name)
+        || (loop != null
+            && (name.equals(loop.outputElementVariable()) || isItemVariable(loop, name)));
+  }
+
+  private static boolean isItemVariable(LoopDefinition loop, String name) {
+    return name.equals(loop.inputElement()) || name.equals("loopCounter");
+  }
+
   private boolean awaitsMappings() {
     return element.getState() == ElementState.COMPLETING
         && !sourceNode.getOutputMappings().isEmpty();
@@ -89,7 +109,7 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
   /** The source's declaration would keep a result of that name from propagating. */
   private void removeOutputVariable(LoopDefinition before) throws Rejection {
     String name = before.outputElementVariable();
-    if (name == null || name.equals(before.inputElement()) || name.equals("loopCounter")) {
+    if (name == null || isItemVariable(before, name)) {
       return;
     }
     VariableScope variables = element.getVariables();

@@ -49,7 +49,7 @@ final class Skips {
 
   void skipElement(Element element) throws Rejection {
     FlowNode node = element.getNode();
-    if (!hasCertainSuccessor(node)) {
+    if (!hasCertainSuccessor(element)) {
       throw createInvalidArgument(
           node + " has no certain successor, so it cannot be skipped. Move its token instead");
     }
@@ -78,14 +78,22 @@ final class Skips {
         || element.getState() == ElementState.LEAVING;
   }
 
-  private static boolean hasCertainSuccessor(FlowNode node) {
+  private boolean hasCertainSuccessor(Element element) {
+    FlowNode node = element.getNode();
     return switch (node) {
       case ExecutableProcess _, Listener _, EventBasedGateway _ -> false;
       case ConditionalGateway _ -> node.getOutgoing().size() <= 1;
       // Without its effect, the scope would continue in a way that the model does not have.
       case ThrowEvent event ->
-          !(event.getDefinition() instanceof EventDefinition.Terminate
-              || event.getDefinition() instanceof EventDefinition.ErrorThrow);
+          switch (event.getDefinition()) {
+            case EventDefinition.Terminate _, EventDefinition.ErrorThrow _ -> false;
+            case EventDefinition.EscalationThrow escalation ->
+                hasResult(element)
+                    || !execution
+                        .getEvents()
+                        .isEscalationInterrupting(element, escalation.escalationCode());
+            default -> true;
+          };
       case Activity _, CatchEvent _, ParallelGateway _ -> true;
     };
   }

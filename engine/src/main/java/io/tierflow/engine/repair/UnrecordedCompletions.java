@@ -3,6 +3,7 @@ package io.tierflow.engine.repair;
 import static io.tierflow.engine.repair.AtomicChange.createInvalidState;
 
 import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.BoundaryEvent;
 import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  */
 final class UnrecordedCompletions {
   private final Map<FlowNode, Set<FlowNode>> successorsByNode = new HashMap<>();
+  private final Map<FlowNode, Set<FlowNode>> completionSuccessorsByNode = new HashMap<>();
 
   /** {@code elements} are the live ones of {@code process}, before their migration. */
   void checkNewHandlers(Element process, List<Element> elements, ElementMapping mapping)
@@ -37,9 +39,7 @@ final class UnrecordedCompletions {
     }
     for (BpmnElement node : process.getDefinition().process().getElements()) {
       if (node instanceof Activity activity
-          && activity.getCompensationHandler() == null
-          && mapping.findTarget(activity) instanceof Activity mapped
-          && mapped.getCompensationHandler() != null
+          && ElementMapping.addsHandler(activity, mapping.findTarget(activity))
           && !(activity.getFlowScope() instanceof MultiInstanceBody)
           && mayHaveCompleted(activity, elements)) {
         throw createInvalidState(
@@ -76,26 +76,42 @@ final class UnrecordedCompletions {
                 .map(flow -> ((SequenceFlow) flow).getTarget()));
     return positions.noneMatch(position ->
         (position.equals(child) || getSuccessors(position).contains(child))
-            && !getSuccessors(child).contains(position));
+            && !getCompletionSuccessors(child).contains(position));
   }
 
   /** Returns the nodes that a token can reach after it has left {@code start}. */
   private Set<FlowNode> getSuccessors(FlowNode start) {
-    return successorsByNode.computeIfAbsent(start, UnrecordedCompletions::collectSuccessors);
+    return successorsByNode.computeIfAbsent(start, _ -> collectReachable(streamNextNodes(start)));
   }
 
-  private static Set<FlowNode> collectSuccessors(FlowNode start) {
+  /**
+   * Omits what only an interruption of {@code start} reaches, which leaves nothing to compensate.
+   */
+  private Set<FlowNode> getCompletionSuccessors(FlowNode start) {
+    return completionSuccessorsByNode.computeIfAbsent(
+        start,
+        _ ->
+            collectReachable(
+                streamNextNodes(start)
+                    .filter(
+                        next -> !(next instanceof BoundaryEvent event && event.isInterrupting()))));
+  }
+
+  private static Set<FlowNode> collectReachable(Stream<FlowNode> starts) {
     Set<FlowNode> reached = new HashSet<>();
-    Deque<FlowNode> pending = new ArrayDeque<>(List.of(start));
+    Deque<FlowNode> pending = new ArrayDeque<>();
+    starts.filter(reached::add).forEach(pending::add);
     for (FlowNode node = pending.poll(); node != null; node = pending.poll()) {
-      Stream.<Stream<? extends FlowNode>>of(
-              node.getOutgoing().stream().map(SequenceFlow::getTarget),
-              node.getBoundaryEvents().stream(),
-              Stream.ofNullable(node instanceof ThrowEvent event ? event.getLinkTarget() : null))
-          .flatMap(nodes -> nodes)
-          .filter(reached::add)
-          .forEach(pending::add);
+      streamNextNodes(node).filter(reached::add).forEach(pending::add);
     }
     return reached;
+  }
+
+  private static Stream<FlowNode> streamNextNodes(FlowNode node) {
+    return Stream.<Stream<? extends FlowNode>>of(
+            node.getOutgoing().stream().map(SequenceFlow::getTarget),
+            node.getBoundaryEvents().stream(),
+            Stream.ofNullable(node instanceof ThrowEvent event ? event.getLinkTarget() : null))
+        .flatMap(nodes -> nodes);
   }
 }

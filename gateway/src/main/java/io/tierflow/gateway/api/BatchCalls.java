@@ -1,7 +1,6 @@
 package io.tierflow.gateway.api;
 
 import io.tierflow.gateway.call.CallResult;
-import io.tierflow.gateway.call.IdempotencyKeys;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.validation.BatchRequests;
@@ -48,12 +47,7 @@ public final class BatchCalls {
               request,
               new CallOptions(
                   Math.max(0, remainingMillis),
-                  request.hasChangeBatch()
-                      ? IdempotencyKeys.scopeBatchKey(
-                          request.getChangeBatch(),
-                          options.idempotencyKey(),
-                          api.getMetadata().getFeatureLevel())
-                      : null,
+                  request.hasChangeBatch() ? options.idempotencyKey() : null,
                   options.isCancelled()),
               onResult);
         },

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
@@ -52,17 +51,6 @@ public final class IdempotencyKeys {
       }
     }
     return request.toBuilder().setIdempotencyId(hasher.hash().asLong()).build();
-  }
-
-  /**
-   * Returns the key to apply to {@code change}. The target of a creation is its filter and its
-   * instructions. Below feature level 5 it is not, because all gateways must derive the same id.
-   */
-  public static @Nullable String scopeBatchKey(
-      BatchChange change, @Nullable String key, int featureLevel) {
-    return key == null || !change.hasCreate() || featureLevel < 5
-        ? key
-        : key + Hashing.sha256().hashBytes(change.getCreate().getDefinition().toByteArray());
   }
 
   private static String getTarget(Request request) {

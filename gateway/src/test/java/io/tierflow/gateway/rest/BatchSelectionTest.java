@@ -2,13 +2,13 @@ package io.tierflow.gateway.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tierflow.gateway.call.IdempotencyKeys;
 import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.gateway.validation.InvalidRequestException;
-import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.InstanceFilter;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,25 +77,15 @@ class BatchSelectionTest {
         .isInstanceOf(InvalidRequestException.class);
   }
 
+  /** The Java client sends these bytes for an empty {@code in(...)}, and also for an unset one. */
   @Test
-  void idempotencyKeyCoversTheFilterFromLevel5() {
-    BatchChange first = createResolution(1);
+  @ExpectedFailure(message = "an empty $in selects nothing")
+  void emptyListOfTheJavaClientIsNotIgnored() {
+    String filter = "{'variables':[],'tags':[],'$or':[],'businessId':{'$like':'a*','$in':[]}}";
 
-    assertThat(IdempotencyKeys.scopeBatchKey(first, "ticket", 5))
-        .isEqualTo(IdempotencyKeys.scopeBatchKey(createResolution(1), "ticket", 5))
-        .isNotEqualTo(IdempotencyKeys.scopeBatchKey(createResolution(2), "ticket", 5))
-        .isNotEqualTo(IdempotencyKeys.scopeBatchKey(first, "other", 5));
-    assertThat(IdempotencyKeys.scopeBatchKey(first, "ticket", 4)).isEqualTo("ticket");
-  }
-
-  private static BatchChange createResolution(long instanceKey) {
-    BatchChange.Builder change = BatchChange.newBuilder();
-    change
-        .getCreateBuilder()
-        .getDefinitionBuilder()
-        .setResolveWithRetries(1)
-        .setFilter(parseFilter("{'processInstanceKey':" + instanceKey + "}"));
-    return change.build();
+    assertThat(catchThrowable(() -> parseFilter(filter)))
+        .as("an empty $in selects nothing")
+        .isInstanceOf(InvalidRequestException.class);
   }
 
   private static InstanceFilter parseFilter(String json) {

@@ -11,6 +11,7 @@ import io.camunda.client.api.search.enums.BatchOperationType;
 import io.camunda.client.api.search.response.BatchOperation;
 import io.camunda.client.api.search.response.BatchOperationItems.BatchOperationItem;
 import io.tierflow.integration.support.ClusterTest;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.OffsetDateTime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,14 @@ class BatchContractTest extends ClusterTest {
   void refusesAFilterThatItCannotApply(String body) {
     assertThat(sendRest("POST", "/process-instances/cancellation", body).statusCode())
         .isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedFailure(message = "resolution of an unknown instance")
+  void refusesTheResolutionOfAnUnknownInstance() {
+    assertThat(sendRest("POST", "/process-instances/12345/incident-resolution", "{}").statusCode())
+        .as("resolution of an unknown instance")
+        .isEqualTo(404);
   }
 
   private BatchOperation awaitBatch(String batchKey, int completedCount, int failedCount) {

@@ -117,13 +117,34 @@ public final class Events {
 
   /** Triggers the innermost escalation event that catches {@code code}, if there is one. */
   public void throwEscalation(Element source, String code) {
-    throwToCatcher(
-        source,
-        List.of(),
-        event ->
-            event.getDefinition() instanceof EventDefinition.EscalationCatch escalation
-                ? rankCode(escalation.escalationCode(), code)
-                : 0);
+    throwToCatcher(source, List.of(), event -> rankEscalation(event, code));
+  }
+
+  /**
+   * Returns whether an interrupting event would catch the escalation of {@code source}. If {@code
+   * codeExpression} fails, returns whether one could.
+   */
+  public boolean isEscalationInterrupting(Element source, Expression codeExpression) {
+    Function<CatchEvent, Integer> ranking;
+    try {
+      String code = evaluateName(source, "escalation code", codeExpression);
+      ranking = event -> rankEscalation(event, code);
+    } catch (StepFailure unknownCode) {
+      ranking =
+          event ->
+              event.getDefinition() instanceof EventDefinition.EscalationCatch
+                      && event.isInterrupting()
+                  ? 1
+                  : 0;
+    }
+    Catcher catcher = findCatcher(source, ranking);
+    return catcher != null && catcher.event().isInterrupting();
+  }
+
+  private static int rankEscalation(CatchEvent event, String code) {
+    return event.getDefinition() instanceof EventDefinition.EscalationCatch escalation
+        ? rankCode(escalation.escalationCode(), code)
+        : 0;
   }
 
   /** Ends the waits of {@code owner} for the events that {@code filter} selects. */
@@ -373,12 +394,23 @@ public final class Events {
         .setStartVariables(Records.joinVariables(variables));
   }
 
+  private boolean throwToCatcher(
+      Element source, List<JsonVariable> variables, Function<CatchEvent, Integer> ranking) {
+    Catcher catcher = findCatcher(source, ranking);
+    if (catcher != null) {
+      triggerEvent(catcher.owner(), catcher.event(), variables);
+    }
+    return catcher != null;
+  }
+
+  private record Catcher(Element owner, CatchEvent event) {}
+
   /**
    * An event sub-process does not catch what it throws itself, which would restart it without end.
    * After an interrupting one has started, none of its siblings catches anything.
    */
-  private boolean throwToCatcher(
-      Element source, List<JsonVariable> variables, Function<CatchEvent, Integer> ranking) {
+  private static @Nullable Catcher findCatcher(
+      Element source, Function<CatchEvent, Integer> ranking) {
     FlowNode throwingChild = null;
     for (Element scope = source; ; scope = scope.getParent()) {
       FlowNode node = scope.getNode();
@@ -394,11 +426,10 @@ public final class Events {
         catcher = selectCatcher(node.getBoundaryEvents(), ranking);
       }
       if (catcher != null) {
-        triggerEvent(scope, catcher, variables);
-        return true;
+        return new Catcher(scope, catcher);
       }
       if (scope.isRoot()) {
-        return false;
+        return null;
       }
       throwingChild = node;
     }

@@ -133,7 +133,8 @@ public final class Interpreter {
     } else {
       ResultNames.Builder created = element.getDetails().getResultNames().toBuilder();
       for (JsonVariable variable : variables) {
-        if (!element.getVariables().definesVariable(variable.name())) {
+        if (!element.getVariables().definesVariable(variable.name())
+            || element.getNode().getInputMappings().assignsVariable(variable.name())) {
           created.addNames(variable.name());
         }
       }

@@ -1,5 +1,6 @@
 package io.tierflow.engine.state.instance;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
@@ -337,24 +338,28 @@ public final class Element {
     }
   }
 
-  /** Prepares a traversal that descends into many scopes. */
-  public void prefetchFirstChild() {
-    prefetchRecord(RecordKind.ELEMENT, stored.firstChildKey);
-  }
-
-  /** Prepares a change of many elements, which reads these records of each. */
-  public void prefetchOwnRecords() {
-    for (long key : stored.subscriptionKeys) {
-      prefetchRecord(RecordKind.SUBSCRIPTION, key);
+  /** Adds the key of the first child's record, unless this transaction has that child already. */
+  public void collectFirstChildKey(List<ByteString> keys) {
+    if (!instance.isElementLoaded(stored.firstChildKey)) {
+      addRecordKey(keys, RecordKind.ELEMENT, stored.firstChildKey);
     }
-    prefetchRecord(RecordKind.INCIDENT, getDetails().getIncidentKey());
-    prefetchRecord(RecordKind.USER_TASK, getDetails().getUserTask() ? getKey() : 0);
-    prefetchRecord(RecordKind.COLD_VARIABLES, stored.hasColdVariables ? getKey() : 0);
   }
 
-  private void prefetchRecord(RecordKind kind, long key) {
+  /** Adds the keys of the records that a migration or termination of this element reads. */
+  public void collectRecordKeys(List<ByteString> keys, boolean includesColdVariables) {
+    for (long key : stored.subscriptionKeys) {
+      addRecordKey(keys, RecordKind.SUBSCRIPTION, key);
+    }
+    addRecordKey(keys, RecordKind.INCIDENT, getDetails().getIncidentKey());
+    addRecordKey(keys, RecordKind.USER_TASK, getDetails().getUserTask() ? getKey() : 0);
+    if (includesColdVariables && stored.hasColdVariables) {
+      addRecordKey(keys, RecordKind.COLD_VARIABLES, getKey());
+    }
+  }
+
+  private static void addRecordKey(List<ByteString> keys, RecordKind kind, long key) {
     if (key != 0) {
-      instance.getState().getTransaction().prefetchKey(kind.createKey(key));
+      keys.add(kind.createKey(key));
     }
   }
 

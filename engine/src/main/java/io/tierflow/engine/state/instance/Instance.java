@@ -273,6 +273,10 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     return elements.findEntry(elementKey);
   }
 
+  boolean isElementLoaded(long elementKey) {
+    return elements.isLoaded(elementKey);
+  }
+
   public int getElementCount() {
     return elements.getSize();
   }
