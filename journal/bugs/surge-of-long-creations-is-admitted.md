@@ -1,15 +1,23 @@
-# A surge of creations that take two transactions was admitted
+# A surge of creations that take two transactions is admitted (open)
 
 **Found by** an independent test of 0.4.0.
 
-**Symptom.** At twice the capacity, a third of the calls ended after 10 s with an unknown outcome.
+**Symptom.** At twice the capacity, a third of the calls end after 10 s with an unknown outcome.
 
-**Cause.** A call that waits for its instance's remaining steps is held, and a held call returns its credit. Only the limit of 100,000 held calls bounded the unfinished instances.
+**Cause.** A call that waits for its instance's remaining steps is held, and a held call returns its credit. Only the limit of 100,000 held calls bounds the unfinished instances.
 
-**Fix.** While 32 new instances of one process or message name have unfinished steps, the leader refuses further such calls. They wait at their gateway, where they count as a backlog and are certainly not applied.
-Those refusals first earned credit as any response does. The gateway then saw no backlog, and a fifth of the calls were still in flight at their deadline. They now count as queued.
-Keeping the credit was rejected: eight long creations would then block all other calls of a gateway.
+**Tried and undone.** While 32 new instances of one process had unfinished steps, the leader refused further ones, and they waited at their gateway. The surge then had no unknown outcome, and its first refusal came after 587 ms.
+A second tester found two regressions, both worse than the bug:
 
-**Cost.** A loop over the loaded instances per request. Long steps that a call causes in an existing instance are not counted.
+| Case | With the bound | 0.4.0 |
+| --- | --- | --- |
+| 32 long creations, and 400 calls for other processes and messages | 90 and 173 refused, up to 7.3 s | None refused, 0.07 s |
+| The repeat of an applied creation, with its idempotency key | "The request was not applied" | The first result |
 
-**Test.** `LongRunTest.creationsAreRefusedWhileManyOfTheirProcessHaveUnfinishedSteps`, `RequestQueueTest.refusalsForAnOverloadEarnNoCredit`.
+The wrong guess was that a bound per process delays no other process. It is per process at the leader, but the refused calls form the whole partition's backlog at the gateway.
+
+**Rejected.** A final refusal at 32 would also refuse an ordinary burst. Keeping the credit lets eight long creations block all other calls of a gateway.
+
+**Left to try.** A final refusal, after the lookup of the stored response, once the oldest unfinished creation of that process has waited for a part of a call's deadline.
+
+**Test.** `LongRunTest.creationsAreRefusedWhileManyOfTheirProcessHaveUnfinishedSteps`, an expected failure.

@@ -52,7 +52,6 @@ import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
@@ -175,15 +174,6 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
-    if (services.holds().getUnfinishedStarts().refusesRequest(request)) {
-      Response refusal =
-          Response.newBuilder()
-              .setCallId(request.getCallId())
-              .setStatus(Response.Status.OVERLOADED)
-              .build();
-      transaction.runAfterSuccess(() -> services.host().sendResponse(gateway, refusal));
-      return;
-    }
     executor.runTransaction(
         transaction,
         execution -> {

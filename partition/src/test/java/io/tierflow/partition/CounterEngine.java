@@ -60,10 +60,6 @@ record CounterEngine(EngineHost host, BooleanSupplier startEventsPending) implem
     Response response =
         Response.newBuilder()
             .setCallId(request.getCallId())
-            .setStatus(
-                message.getName().equals("refuse")
-                    ? Response.Status.OVERLOADED
-                    : Response.Status.OK)
             .setKey(
                 switch (message.getName()) {
                   case "level" -> transaction.getFeatureLevel();

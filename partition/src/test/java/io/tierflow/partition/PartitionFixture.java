@@ -43,7 +43,6 @@ final class PartitionFixture implements Network, ReportSink {
   final PartitionHost host;
   final SimulatedProcess process;
   double handoffLossProbability;
-  int lastCredit;
 
   private final LoopContext context;
   private final Map<Integer, GroupReport> reports = new TreeMap<>();
@@ -166,7 +165,6 @@ final class PartitionFixture implements Network, ReportSink {
 
   @Override
   public void send(int nodeId, Envelope envelope) {
-    lastCredit = envelope.hasResponses() ? envelope.getResponses().getCredit() : lastCredit;
     envelope
         .getResponses()
         .getResponsesList()

@@ -4,7 +4,6 @@ import static io.tierflow.protocol.CallIds.createCallId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.RequestBatch;
@@ -150,16 +149,5 @@ class RequestQueueTest {
     RequestBatch.Builder batch = createBatch();
     batch.addRequestsBuilder().setCallId(callId).getListIncidentsBuilder().setLimit(scanCount);
     return batch;
-  }
-
-  @Test
-  void refusalsForAnOverloadEarnNoCredit() {
-    long callId = 0;
-    for (int index = 0; index < 100; index++) {
-      callId = fixture.sendMessage(1, index, "refuse", "key");
-    }
-    fixture.awaitResponse(callId);
-
-    assertThat(fixture.lastCredit).isEqualTo(CreditGrants.MIN_CREDIT);
   }
 }

@@ -106,9 +106,7 @@ public final class DataDirectory implements AutoCloseable {
       DiskSpace diskSpace = directory.getStateStorage().getDiskSpace();
       directory
           .getLogStorage()
-          .limitToDiskSpace(
-              () -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE),
-              diskSpace.getMinFreeBytes() / 4);
+          .limitToDiskSpace(() -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE));
       return directory;
     } catch (RuntimeException e) {
       if (tokenFile != null) {

@@ -190,7 +190,7 @@ public final class PartitionEngineHost implements EngineHost {
   public void sendCommittedJobEvents(GatewayId gateway, List<JobEvent> events) {
     EffectBatch batch = new EffectBatch();
     batch.addJobEventSource(gateway, () -> events);
-    batch.releaseEffects(state.environment, state.leader, state.counters, (_, _, _) -> 0);
+    batch.releaseEffects(state.environment, state.leader, state.counters, (_, _) -> 0);
   }
 
   @Override

@@ -245,12 +245,8 @@ public final class CommitPipeline {
         environment,
         leader,
         counters,
-        (nodeId, servedCount, refusedCount) ->
+        (nodeId, responseCount) ->
             creditGrants.grantCredit(
-                nodeId,
-                servedCount,
-                queuedCommandCount.getAsInt() + refusedCount,
-                commitNanos,
-                nowNanos));
+                nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
   }
 }

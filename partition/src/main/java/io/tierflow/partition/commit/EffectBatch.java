@@ -1,7 +1,5 @@
 package io.tierflow.partition.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.partition.host.PartitionEnvironment;
 import io.tierflow.protocol.CausalContext;
@@ -18,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 
 /** The effects that wait for one commit. */
@@ -27,16 +26,10 @@ public final class EffectBatch {
     final GatewayId gateway;
     final ResponseBatch.Builder batch = ResponseBatch.newBuilder();
     int sizeBytes;
-    int overloadRefusalCount;
 
     GatewayEffects(GatewayId gateway) {
       this.gateway = gateway;
     }
-  }
-
-  /** A call that is refused for an overload returns, so it counts as queued and not as served. */
-  public interface CreditSource {
-    int grantCredit(int gatewayNodeId, int servedCount, int refusedCount);
   }
 
   private record JobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {}
@@ -53,9 +46,6 @@ public final class EffectBatch {
 
   public void addResponse(GatewayId gateway, Response response) {
     reserveBytes(gateway, response.getSerializedSize()).addResponses(response);
-    if (response.getStatus() == Response.Status.OVERLOADED) {
-      requireNonNull(lastEffectsByGateway.findValue(gateway)).overloadRefusalCount++;
-    }
   }
 
   /** After the monotonic time {@code deadlineMillis}, the status is {@code INTERRUPTED} instead. */
@@ -102,11 +92,12 @@ public final class EffectBatch {
         && actions.isEmpty();
   }
 
+  /** {@code grantCredit} takes a gateway's node id and its number of responses. */
   public void releaseEffects(
       PartitionEnvironment environment,
       LeaderHint leader,
       PartitionCounters counters,
-      CreditSource creditSource) {
+      IntBinaryOperator grantCredit) {
     interruptExpiredResponses(environment.getMonotonicMillis());
     for (JobEventSource source : jobEventSources) {
       for (JobEvent event : source.events().get()) {
@@ -124,10 +115,7 @@ public final class EffectBatch {
           .setGatewayIncarnation(effects.gateway.incarnation())
           .setLeader(leader)
           .setCredit(
-              creditSource.grantCredit(
-                  effects.gateway.nodeId(),
-                  effects.batch.getResponsesCount() - effects.overloadRefusalCount,
-                  effects.overloadRefusalCount))
+              grantCredit.applyAsInt(effects.gateway.nodeId(), effects.batch.getResponsesCount()))
           .setPartitionTimeMillis(counters.timeMillis)
           .addAllTimeOffsets(counters.timeOffsets.ranges());
       environment

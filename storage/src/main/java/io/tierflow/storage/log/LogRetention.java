@@ -14,9 +14,6 @@ final class LogRetention {
 
   volatile LongSupplier availableBytes = () -> Long.MAX_VALUE / 2;
 
-  /** What the log keeps on a full disk, so that a restart needs no snapshot, which may not fit. */
-  volatile long minBytes;
-
   private final LogSettings settings;
   private final LogIndex index;
   private final long maxEntryCount;
@@ -57,9 +54,7 @@ final class LogRetention {
     extended = retainedBytes > settings.retentionBytes();
     // No reservation can evict the log, so it takes at most half of the disk's spare space.
     long diskLimitBytes =
-        Math.max(
-            Math.max(minBytes, 2L * settings.segmentBytes()),
-            (logBytes + availableBytes.getAsLong()) / 2);
+        Math.max(2L * settings.segmentBytes(), (logBytes + availableBytes.getAsLong()) / 2);
     long limitBytes =
         Math.min(
             diskLimitBytes,

@@ -133,11 +133,9 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   }
 
   /**
-   * {@code availableBytes} returns the disk space that nothing else needs. It runs on the writer. A
-   * lack of space does not shorten the log below {@code minBytes}.
+   * {@code availableBytes} returns the disk space that nothing else needs. It runs on the writer.
    */
-  public void limitToDiskSpace(LongSupplier availableBytes, long minBytes) {
-    retention.minBytes = minBytes;
+  public void limitToDiskSpace(LongSupplier availableBytes) {
     retention.availableBytes = availableBytes;
   }
 

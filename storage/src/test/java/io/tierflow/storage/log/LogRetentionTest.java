@@ -58,7 +58,7 @@ class LogRetentionTest {
   void takesAtMostHalfOfTheSpareDiskSpace() {
     AtomicLong spareBytes = new AtomicLong(1 << 20);
     fixture.log.limitToDiskSpace(
-        () -> Math.max(0, spareBytes.get() - fixture.files.getUsedBytes()), 0);
+        () -> Math.max(0, spareBytes.get() - fixture.files.getUsedBytes()));
     group.setRetainedIndex(0);
     appendFlushedEntries(200);
     assertThat(group.getBaseIndex()).isZero();
@@ -72,24 +72,12 @@ class LogRetentionTest {
     group.setRetainedIndex(0);
     appendFlushedEntries(200);
     long fullBytes = getLogBytes();
-    fixture.log.limitToDiskSpace(() -> 0, 0);
+    fixture.log.limitToDiskSpace(() -> 0);
 
     fixture.log.releaseDiskSpace();
     fixture.runBackgroundTasks();
 
     assertThat(getLogBytes()).isLessThan(fullBytes / 2);
-  }
-
-  @Test
-  void keepsItsMinimumOnAFullDisk() {
-    group.setRetainedIndex(0);
-    appendFlushedEntries(200);
-    fixture.log.limitToDiskSpace(() -> 0, getLogBytes());
-
-    fixture.log.releaseDiskSpace();
-    fixture.runBackgroundTasks();
-
-    assertThat(group.getBaseIndex()).isZero();
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.DueTasks;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.hold.HeldInputs;
-import io.tierflow.engine.hold.UnfinishedStarts;
 import io.tierflow.engine.schema.StepQueuePage;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.state.WorkBudget;
@@ -157,8 +156,6 @@ public final class StepQueue {
     if (isEmpty()) {
       if (instance.getAttributes().hasStepQueue()) {
         instance.editAttributes().clearStepQueue();
-        UnfinishedStarts starts = execution.getServices().holds().getUnfinishedStarts();
-        execution.getTransaction().runAfterSuccess(() -> starts.removeInstance(instance.getKey()));
       }
       return;
     }
