@@ -24,3 +24,5 @@ Its stream is therefore suspended instead of ended, and resumes with the next su
 `tierflow export` with an access token now exits at its expiry.
 
 **Test.** `OpenCallAccessTest`, `JwtVerifierTest.openCallLearnsOfItsTokensExpiry`.
+
+The first version of the renewal required equal roles and an equal name. A second tester gave a Node.js worker one more role, and its stream stayed suspended for good. The later token now needs the same subject and a role that allows the call.

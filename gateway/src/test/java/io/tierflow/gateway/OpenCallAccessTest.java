@@ -46,8 +46,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Tokens that expire during a call, and calls that wait for their audit record. */
 @Timeout(60)
 class OpenCallAccessTest implements CallRecorder {
-  /** A token has the form CALLER-NUMBER. */
-  private static final String TOKEN = "worker-1";
+  /** A token has the form CALLER-NUMBER:ROLE,ROLE. */
+  private static final String TOKEN = "worker-1:client";
 
   private static final String AUDITED_TOKEN = "audited-1";
   private static final PublishMessageRequest MESSAGE =
@@ -143,12 +143,14 @@ class OpenCallAccessTest implements CallRecorder {
     expireToken();
 
     fixture.callOnLoop(() -> fixture.cluster.jobs.createJob(0, ""));
-    requestTopology("other-1");
-    // A new stream waits for 3 s before it takes a backlog.
+    requestTopology("other-1:client");
+    // A new stream waits for 3 s before it takes a backlog. A check tries the call's token twice.
+    waitForFailedChecks(8);
+    requestTopology("worker-2:viewer");
     waitForFailedChecks(4);
     assertThat(stream.responses()).isEmpty();
 
-    requestTopology("worker-2");
+    requestTopology("worker-3:client,viewer");
     assertThat(stream.responses().take()).isNotNull();
     assertThat(stream.end()).isNotDone();
   }
@@ -190,6 +192,8 @@ class OpenCallAccessTest implements CallRecorder {
         AUDITED_TOKEN.equals(token) ? this : null,
         new ExpiringToken(
             token.replaceFirst("-.*", ""),
+            Set.of(token.replaceFirst("[^:]*:?", "").split(",")),
+            Set.of("client"),
             () -> {
               if (!expiredTokens.contains(token)) {
                 return Status.OK;
@@ -201,8 +205,8 @@ class OpenCallAccessTest implements CallRecorder {
 
   private void expireToken() throws Exception {
     expiredTokens.add(TOKEN);
-    // One check tries the call's token and the connection's latest one.
-    waitForFailedChecks(3);
+    // One check tries the call's token twice, and the connection's latest one.
+    waitForFailedChecks(4);
   }
 
   private void waitForFailedChecks(int checkCount) throws Exception {

@@ -123,7 +123,9 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
         Status.OK,
         recorder,
         new ExpiringToken(
-            identity,
+            identity.subject(),
+            identity.roles(),
+            permission.getRoles(),
             () ->
                 jwtVerifier.verifyToken(token) instanceof Refusal(Status status)
                     ? status

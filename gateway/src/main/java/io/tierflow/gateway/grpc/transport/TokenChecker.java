@@ -52,12 +52,10 @@ final class TokenChecker {
       return;
     }
     Status status = token.checkValidity();
-    if (!status.isOk()
-        && latestToken != null
-        && latestToken.identity().equals(token.identity())
-        && latestToken.checkValidity().isOk()) {
-      tokensByCall.put(call, latestToken);
-      status = Status.OK;
+    if (!status.isOk() && latestToken != null) {
+      ExpiringToken renewedToken = token.renewWith(latestToken);
+      tokensByCall.put(call, renewedToken);
+      status = renewedToken.checkValidity();
     }
     call.applyTokenStatus(status);
   }
