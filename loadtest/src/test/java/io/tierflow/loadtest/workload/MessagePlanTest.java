@@ -106,6 +106,6 @@ class MessagePlanTest {
             "bpmnElement=\"tierflow-shipment-b\"",
             "type=\"tierflow-send-invoice-b\"")
         .contains("serviceTask id=\"send-invoice\"")
-        .doesNotContain("type=\"notify-customer\"");
+        .doesNotContain("type=\"tierflow-notify-customer\"");
   }
 }
