@@ -135,11 +135,14 @@ public final class ArchiveFiles extends DataFiles {
     }
   }
 
-  /** Ends the chain by a record that states no lease. May be repeated. */
+  /**
+   * Ends the chain by two records without the lease, so that the loss of one does not revive it.
+   */
   public void createEndRecord() throws IOException {
     ArchiveRecord.Builder end = ArchiveRecord.newBuilder();
     end.getCutBuilder().setClusterId(clusterId);
-    createFirstRecord(end, findLastSequence() + 1);
+    long sequence = createFirstRecord(end, findLastSequence() + 1).getSequence();
+    createFirstRecord(end, sequence + 1);
   }
 
   /**

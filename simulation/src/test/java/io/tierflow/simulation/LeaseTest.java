@@ -79,6 +79,22 @@ class LeaseTest {
   }
 
   @Test
+  void withdrawalOutlastsTheLossOfTheNewestRecord() {
+    startClusters(new Scenario(1, ONE_NODE));
+    archive.setSchedule(BackupSchedule.newBuilder());
+    scenario.runForMillis(2_000);
+    archive.callStore(_ -> {
+      archive.getFiles().deleteRecord(archive.getFiles().findLastSequence());
+      return true;
+    });
+
+    archive.startPromotion(Standby.Promotion.FENCED);
+    scenario.runForMillis(45_000);
+
+    assertThat(archive.getRestore().getPhase()).isEqualTo(Restore.Phase.LOADING);
+  }
+
+  @Test
   void scheduleWithoutTheLeaseGivesUpThatOfAFormerStore() {
     startClusters(new Scenario(1, ONE_NODE));
     store.failCalls(_ -> true);
