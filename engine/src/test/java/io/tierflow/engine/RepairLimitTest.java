@@ -17,10 +17,14 @@ import static io.tierflow.engine.RepairClient.selectId;
 import static io.tierflow.protocol.schema.Response.Status.FAILED_PRECONDITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.ElementMove;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -127,6 +131,29 @@ class RepairLimitTest extends EngineFixture {
 
     assertThat(cluster.maxUnreservedPrefetchBytes).isLessThan(500_000);
     assertThat(cluster.statistics.maxAttemptCount).isLessThan(30);
+  }
+
+  /** Each confirmation of a new wait rewrites the instance's record, which must stay small. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void movedWaitsSpillTheirClosesAndTakeEachMessageOnce(int featureLevel) {
+    cluster.featureLevel = featureLevel;
+    long key = startLoop(200, createCatch("x", createMessage("scan")), createTask("after"));
+    List<ByteString> writtenKeys = new ArrayList<>();
+    cluster.writeInterceptor = writtenKeys::add;
+    Modification.Builder move = createMove("x", "x");
+    move.getMovesBuilder(0).setAncestorRule(ElementMove.AncestorRule.INFERRED);
+    cluster.missProbability = 0.2;
+
+    repair.modifyInstance(key, move);
+    for (int count = 0; count < 3; count++) {
+      client.publishMessage("scan", "remote", 0, "{}");
+    }
+
+    assertThat(client.activateJobs("after")).hasSize(3);
+    assertThat(writtenKeys.stream().anyMatch(RecordKind.HELD_CLOSES::isKindOf))
+        .isEqualTo(featureLevel == 5);
+    assertThat(cluster.values.keySet()).noneMatch(RecordKind.HELD_CLOSES::isKindOf);
   }
 
   static List<String> listWaitingElements() {

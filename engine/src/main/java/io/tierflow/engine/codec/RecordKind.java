@@ -38,6 +38,7 @@ public enum RecordKind {
   DRAINING_KEY(0x1C),
   EVENT_PAGE(EventPages.RECORD_KIND),
   STEP_QUEUE_PAGE(0x1E),
+  HELD_CLOSES(0x1F),
   // The indexes; see StorageKeys.FIRST_INDEX_KIND.
   THROWN_SIGNAL(0x20),
   BACKLOG(0x21),

@@ -17,6 +17,7 @@ import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.BufferedBounds;
+import io.tierflow.engine.state.instance.HeldCloses;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
 import java.util.ArrayList;
@@ -331,6 +332,7 @@ public final class SubscriptionBarrier implements InputBarrier {
         localAnswers.remove(index--).onSettled().run();
       }
     }
+    HeldCloses.inlineCloses(instance);
     instance
         .editAttributes()
         .removeHeldCloses(instance.getAttributes().getHeldClosesList().indexOf(close));

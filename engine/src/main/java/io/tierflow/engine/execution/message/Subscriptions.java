@@ -18,6 +18,7 @@ import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.HeldCloses;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
 import io.tierflow.engine.state.message.Channel;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscriptions implements EventSubscriptions {
   /** Beyond this many held closes, that of a subscription which no client has seen is not held. */
-  private static final int MAX_OPTIONAL_HELD_CLOSES = 64;
+  private static final int MAX_OPTIONAL_HELD_CLOSES = HeldCloses.MAX_INLINE_COUNT;
 
   /** Per transaction. Any further one is closed, and a later wait opens a new subscription. */
   private static final int MAX_KEPT_DETACHED = 16;
@@ -68,7 +69,7 @@ public final class Subscriptions implements EventSubscriptions {
   static @Nullable HeldClose findHeldClose(@Nullable Instance instance, long subscriptionKey) {
     return instance == null
         ? null
-        : instance.getAttributes().getHeldClosesList().stream()
+        : HeldCloses.listCloses(instance).stream()
             .filter(close -> close.getSubscription().getKey() == subscriptionKey)
             .findFirst()
             .orElse(null);
@@ -214,6 +215,7 @@ public final class Subscriptions implements EventSubscriptions {
       boolean hasUnseen = instance.getAttributes().getFirstUnseenSubscriptionKey() != 0;
       if ((hasUnseen || instance.getAttributes().getHeldClosesCount() > 0)
           && subscriptionBarrier.isSettled(instance)) {
+        HeldCloses.inlineCloses(instance);
         instance.getAttributes().getHeldClosesList().forEach(close -> sendClose(close, true));
         instance.editAttributes().clearHeldCloses().clearFirstUnseenSubscriptionKey();
       }

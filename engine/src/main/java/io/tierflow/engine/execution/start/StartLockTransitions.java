@@ -8,6 +8,7 @@ import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.Succession;
+import io.tierflow.engine.state.instance.HeldCloses;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
@@ -266,7 +267,7 @@ public final class StartLockTransitions {
 
   /** Returns the instance's last held close on one of {@code channels}. */
   private static @Nullable HeldClose findHeldClose(Instance instance, List<Channel> channels) {
-    return instance.getAttributes().getHeldClosesList().reversed().stream()
+    return HeldCloses.listCloses(instance).reversed().stream()
         .filter(close ->
             channels.stream().anyMatch(channel -> isSubscribed(close.getSubscription(), channel)))
         .findFirst()

@@ -458,6 +458,7 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     boolean hadEnded = getElementCount() == 0;
     updateTimerBound();
     saveTrees();
+    HeldCloses.spillCloses(this);
     if (drainingKeys != null || getAttributes().getDrainingKeysCount() > 0) {
       getDrainingKeys().saveEntries();
     }
