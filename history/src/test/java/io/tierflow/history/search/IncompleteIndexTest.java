@@ -1,0 +1,111 @@
+package io.tierflow.history.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.SqliteDatabase;
+import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A search that succeeds must have all the history that is within the retention. */
+class IncompleteIndexTest {
+  private static final RetentionLimits LIMITS =
+      new RetentionLimits(Duration.ofDays(7), Long.MAX_VALUE);
+
+  private final FakeCluster cluster = new FakeCluster(1, Level.ELEMENTS);
+
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedFailure(message = "instances after the clock error")
+  void clockErrorOfOverADayDeletesNoInstance() throws Exception {
+    cluster.runCheckpoints(8);
+    Database database = copyEvents("index");
+    int instanceCount = countInstances(database);
+
+    for (int offsetDays : List.of(8, 10, 0)) {
+      ReadResponse.Builder response = ReadResponse.newBuilder();
+      response
+          .getResolvedBuilder()
+          .setCursor(cluster.getLastCursor())
+          .setTimeMillis(cluster.getTimeMillis() + Duration.ofDays(offsetDays).toMillis());
+      try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
+        sink.writeResponses(List.of(response.build()));
+      }
+    }
+
+    assertThat(countInstances(database))
+        .as("instances after the clock error")
+        .isEqualTo(instanceCount);
+  }
+
+  /** A stock client cannot tell the count of the second index from a complete one. */
+  @Test
+  @ExpectedFailure(message = "instances in the replacing index")
+  void indexThatReplacesALostOneCountsTheEndedInstances() throws Exception {
+    Database lost = runClusterAcrossGap();
+
+    assertThat(countInstances(copyEvents("replacement")))
+        .as("instances in the replacing index")
+        .isEqualTo(countInstances(lost));
+  }
+
+  @Test
+  @ExpectedFailure(message = "elements of the replacing index")
+  void elementFromASnapshotHasItsStartDate() throws Exception {
+    Database lost = runClusterAcrossGap();
+
+    assertThat(searchActiveElements(copyEvents("replacement")).findValuesAsText("startDate"))
+        .as("elements of the replacing index")
+        .containsExactlyInAnyOrderElementsOf(
+            searchActiveElements(lost).findValuesAsText("startDate"));
+  }
+
+  /** Returns an index with all events. Any new one gets a gap, and then the snapshots. */
+  private Database runClusterAcrossGap() throws IOException {
+    cluster.runCheckpoints(8);
+    copyEvents("complete");
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(2);
+    return copyEvents("complete");
+  }
+
+  private Database copyEvents(String fileName) throws IOException {
+    Database database = new SqliteDatabase(directory.resolve(fileName));
+    try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
+      var stream = cluster.openStream(ReadRequest.newBuilder().setAfter(sink.getCursor()).build());
+      while (!sink.getCursor().equals(cluster.getLastCursor())) {
+        sink.writeResponses(List.of(stream.createResponse()));
+      }
+    }
+    return database;
+  }
+
+  private static int countInstances(Database database) {
+    return runSearch(database, Entity.PROCESS_INSTANCE, "{}").at("/page/totalItems").asInt();
+  }
+
+  private static JsonNode searchActiveElements(Database database) {
+    return runSearch(
+        database, Entity.ELEMENT_INSTANCE, "{'filter':{'state':'ACTIVE'},'page':{'limit':1000}}");
+  }
+
+  private static JsonNode runSearch(Database database, Entity entity, String body) {
+    return new Searches(database, Duration.ofMinutes(1))
+        .searchItems(entity, body.replace('\'', '"').getBytes(UTF_8));
+  }
+}

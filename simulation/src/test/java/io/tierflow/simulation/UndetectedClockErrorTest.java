@@ -1,0 +1,109 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.runtime.WallClock;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Clock errors that look like elapsed time must not fire a timer early. */
+@Tag("simulation")
+class UndetectedClockErrorTest extends TimeTestBase {
+  private static final Duration ERROR = Duration.ofHours(2);
+  private static final Duration DELAY = Duration.ofHours(1);
+  private static final String WAITS = "waits of the timers that are not due";
+
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void rebootWithSynchronizedClocksThatAreAheadFiresNoTimer() {
+    startCluster(3);
+    List<Long> timers = createTimers(DELAY, Duration.ofDays(1));
+
+    rebootWithSynchronizedClocks(ERROR);
+
+    assertTimersWait(timers, "delay");
+  }
+
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void rebootAfterAConfirmedWrongStepBackFiresNoTimer() {
+    startCluster(3);
+    List<Machine> machines = scenario.cluster.getMachines();
+    machines.forEach(machine -> machine.getClock().setSynchronized(false));
+    List<Long> timers = createTimers(DELAY, Duration.ofDays(1));
+    ClockErrorTest.restartMachines(scenario, machines, ERROR.negated());
+    machines.forEach(machine -> machine.getNode().confirmTime());
+    scenario.runForMillis(5_000);
+    assertElement(timers, "delay");
+
+    rebootWithSynchronizedClocks(Duration.ZERO);
+
+    assertTimersWait(timers, "delay");
+  }
+
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void jumpOfTheOnlyVotersClockSourceFiresNoTimer() {
+    startCluster(1);
+    List<Long> timers = createTimers(DELAY, Duration.ofDays(1));
+
+    scenario.cluster.getMachine(0).getClock().stepClockSource(ERROR.toMillis());
+    scenario.runForMillis(10_000);
+
+    assertTimersWait(timers, "delay");
+  }
+
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void lastingErrorOfAllClocksFiresNoDateTimer() {
+    startCluster(1);
+    List<Long> timers = createTimers(Duration.ZERO, DELAY);
+
+    scenario.cluster.getMachine(0).getClock().stepSystemClock(ERROR.toMillis());
+    scenario.runForMillis(WallClock.STEP_DELAY_MILLIS + 5_000);
+
+    assertTimersWait(timers, "due");
+  }
+
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void smallJumpOfTheLeadersClockSourceShortensNoDuration() {
+    startCluster(3);
+    long startMillis = getTrueMillis();
+    List<Long> timers = createTimers(Duration.ofSeconds(10), Duration.ofDays(1));
+
+    scenario.getLeader(1).getClock().stepClockSource(900);
+    runUntilMillis(startMillis + 9_500);
+
+    assertTimersWait(timers, "delay");
+  }
+
+  private void startCluster(int nodeCount) {
+    scenario =
+        new Scenario(
+            1, ClusterSettings.createDefault(nodeCount, 1).withReplicationFactor(nodeCount));
+    scenario.cluster.tolerateClockError(ERROR);
+  }
+
+  private void rebootWithSynchronizedClocks(Duration error) {
+    List<Machine> machines = scenario.cluster.getMachines();
+    machines.forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    machines.forEach(machine -> machine.getClock().setSkewMillis(error.toMillis()));
+    machines.forEach(machine -> machine.getClock().setSynchronized(true));
+    machines.forEach(Machine::start);
+    scenario.runForMillis(10_000);
+  }
+
+  private void assertTimersWait(List<Long> timers, String elementId) {
+    assertThat(readInstances(timers))
+        .extracting(instance -> instance.getActiveElementsList().getLast().getElementId())
+        .as(WAITS)
+        .containsOnly(elementId);
+  }
+}
