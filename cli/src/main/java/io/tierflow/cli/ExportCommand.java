@@ -123,8 +123,13 @@ final class ExportCommand implements Callable<Integer> {
     String stateHome =
         System.getenv()
             .getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
+    Path outputFile = JsonLinesSink.findOutputFile();
     return new DefaultStateFiles(
-            Path.of(stateHome, "tierflow", "exports"), consumer, destination, connection.addresses)
+            Path.of(stateHome, "tierflow", "exports"),
+            consumer,
+            destination,
+            outputFile == null ? null : outputFile.toFile().getCanonicalFile().toPath(),
+            connection.addresses)
         .selectFile(fetchMetadata(client));
   }
 

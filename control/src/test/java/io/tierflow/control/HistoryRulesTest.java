@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.control.history.EventRetention;
 import io.tierflow.control.history.HistoryRules;
+import io.tierflow.control.placement.Membership;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Timelines;
 import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.Limits;
@@ -366,6 +368,7 @@ class HistoryRulesTest {
   void formerNodeHoldsTheIndexUntilItIsCopied() throws RefusalException {
     acknowledgeCheckpoint(Limits.INDEX_CONSUMER_NAME, 0);
     state.editHeader().setFeatureLevel(4);
+    state.putMember(Member.newBuilder().setNodeId(2).setState(Member.State.DOWN).build());
     configure(HistorySettings.newBuilder().setIndexNodeId(1));
     assertThat(getHistory().getFormerIndexNodeIdsList()).isEmpty();
     state.editHeader().setFeatureLevel(5);
@@ -380,6 +383,39 @@ class HistoryRulesTest {
 
     assertThat(getHistory().getFormerIndexNodeIdsList()).containsExactly(0);
     assertThat(Histories.holdsIndex(state.getHeader(), state.findMember(1))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1000000"})
+  void refusesAMoveThatWouldDropTheIndex(long indexMaxBytes) throws RefusalException {
+    state.editHeader().setFeatureLevel(4);
+    acknowledgeCheckpoint(Limits.INDEX_CONSUMER_NAME, 0);
+    configure(HistorySettings.newBuilder().setIndexMaxBytes(indexMaxBytes));
+
+    assertThatThrownBy(() -> configure(HistorySettings.newBuilder().setIndexNodeId(1)))
+        .hasMessageContaining("upgrade finalize");
+    assertThatThrownBy(() -> drainNode(2)).hasMessageContaining("upgrade finalize");
+    assertThat(getHistory().getHasDeletedIndexConsumer()).isFalse();
+    drainNode(1);
+    state.editHeader().setFeatureLevel(5);
+    drainNode(2);
+  }
+
+  private void drainNode(int nodeId) throws RefusalException {
+    Membership.evacuateNode(state, new ClusterStatistics(), nodeId, Member.Intent.DRAIN, true);
+  }
+
+  @Test
+  void nodeHoldsAnIndexThatIsOffOrHasNoConsumer() throws RefusalException {
+    state.editHeader().setFeatureLevel(5);
+    acknowledgeCheckpoint(Limits.INDEX_CONSUMER_NAME, 0);
+
+    configure(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED));
+    assertThat(Histories.holdsIndex(state.getHeader(), state.findMember(2))).isTrue();
+
+    configure(HistorySettings.newBuilder().setLevel(Level.INSTANCES));
+    assertThat(getHistory().getConsumersList()).isEmpty();
+    assertThat(Histories.holdsIndex(state.getHeader(), state.findMember(2))).isTrue();
   }
 
   private void finishIndexCopy(int sourceNodeId, int targetNodeId) throws RefusalException {

@@ -14,31 +14,54 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The default state files: one for each consumer and cluster. That of a restored cluster begins as
- * a copy of its relative's, so the export learns of the restore at any address.
+ * The default state files: one for each consumer and cluster, named
+ * CONSUMER.OUTPUT.ADDRESSES.CLUSTER by its last run. A run begins with a copy of the file that
+ * describes its output, so the export learns of a restore at any address. See
+ * journal/export-state-files.md.
  */
 public final class DefaultStateFiles {
   /** {@code isOwn} is false for a file of 0.4.0 whose name does not reveal its consumer. */
-  private record Candidate(Path file, boolean isOwn, Cursor cursor, FileTime modificationTime) {}
+  private record Candidate(Path file, boolean isOwn, Cursor cursor, FileTime modificationTime) {
+    String getName() {
+      return file.getFileName().toString();
+    }
+  }
 
   private final Path directory;
   private final String prefix;
+  private final boolean isOutputKnown;
+  private final String outputPrefix;
 
-  /** The name that 0.4.0 gave the file of the same command. */
-  private final String previousName;
+  /** Of the consumer, the destination and the addresses. It is the file's whole name in 0.4.0. */
+  private final String commandHash;
 
+  /**
+   * @param destination empty for standard output
+   * @param outputFile the regular file that standard output writes to, or null
+   */
   public DefaultStateFiles(
-      Path directory, String consumer, String destination, Collection<String> addresses) {
+      Path directory,
+      String consumer,
+      String destination,
+      @Nullable Path outputFile,
+      Collection<String> addresses) {
+    String output = destination.isEmpty() ? Objects.toString(outputFile, "") : destination;
     this.directory = directory;
     this.prefix = hashText(consumer) + ".";
-    this.previousName =
+    this.isOutputKnown = !output.isEmpty();
+    this.outputPrefix = prefix + hashText(output) + ".";
+    this.commandHash =
         hashText(String.join(" ", consumer, destination, new TreeSet<>(addresses).toString()));
   }
 
@@ -51,28 +74,61 @@ public final class DefaultStateFiles {
     List<Candidate> candidates = listCandidates();
     // Another consumer's file of a relative gives the same gap, and a new consumer has no event for
     // that gap to discard.
-    Optional<Candidate> best =
+    List<Candidate> related =
         candidates.stream()
             .filter(candidate -> Lineage.isRelatedCursor(metadata, candidate.cursor()))
             .filter(candidate -> candidate.isOwn() || !isFromCluster(candidate, metadata))
-            .max(
-                Comparator.comparing(Candidate::isOwn)
-                    .thenComparing(candidate -> isFromCluster(candidate, metadata))
-                    .thenComparing(Candidate::modificationTime));
-    if (best.isEmpty()
+            .toList();
+    if (related.isEmpty()
         && Lineage.canGainAncestors(metadata)
         && candidates.stream().anyMatch(Candidate::isOwn)) {
       throw new IOException(Lineage.AWAITED_RESTORE_REASON);
     }
-    Path file = directory.resolve(prefix + "%016x".formatted(metadata.getClusterId()));
+    String suffix = ".%016x".formatted(metadata.getClusterId());
+    Path file = directory.resolve(outputPrefix + commandHash + suffix);
     try {
-      if (best.isPresent()) {
-        Files.copy(best.get().file(), file, StandardCopyOption.REPLACE_EXISTING);
+      Path source = related.isEmpty() ? file : selectCandidate(related, metadata).file();
+      for (Candidate candidate : related) {
+        Path previous = candidate.file();
+        if (candidate.isOwn() && candidate.getName().endsWith(suffix)) {
+          Files.move(previous, file, StandardCopyOption.ATOMIC_MOVE);
+          source = source.equals(previous) ? file : source;
+        }
+      }
+      if (!source.equals(file)) {
+        Files.copy(source, file, StandardCopyOption.REPLACE_EXISTING);
       }
     } catch (IOException e) {
       throw wrapFailure(e);
     }
     return file;
+  }
+
+  /**
+   * Returns the file of the cluster that shares the most history with {@code metadata}, unless the
+   * same export has read another since. The addresses identify an export whose output is new or a
+   * pipe.
+   */
+  private Candidate selectCandidate(List<Candidate> related, Metadata metadata) {
+    Candidate nearest =
+        Collections.max(
+            related,
+            Comparator.comparing(Candidate::isOwn)
+                .thenComparing(candidate -> isFromCluster(candidate, metadata))
+                .thenComparingLong(candidate ->
+                    isFromCluster(candidate, metadata)
+                        ? 0
+                        : Lineage.findSharedCheckpoint(metadata, candidate.cursor()).orElse(0))
+                .thenComparing(Candidate::modificationTime));
+    Predicate<Candidate> hasSameOutput =
+        candidate -> isOutputKnown && candidate.getName().startsWith(outputPrefix);
+    Predicate<Candidate> isSameExport =
+        related.stream().anyMatch(hasSameOutput)
+            ? hasSameOutput
+            : candidate -> candidate.getName().contains(commandHash);
+    return Stream.concat(Stream.of(nearest), related.stream().filter(isSameExport))
+        .max(Comparator.comparing(Candidate::modificationTime))
+        .orElseThrow();
   }
 
   private static boolean isFromCluster(Candidate candidate, Metadata metadata) {
@@ -85,7 +141,7 @@ public final class DefaultStateFiles {
         Files.newDirectoryStream(Files.createDirectories(directory))) {
       for (Path file : files) {
         String name = file.getFileName().toString();
-        boolean isOwn = name.equals(previousName) || name.startsWith(prefix);
+        boolean isOwn = name.equals(commandHash) || name.startsWith(prefix);
         if ((isOwn || !name.contains("."))
             && !name.endsWith(".tmp")
             && Files.isRegularFile(file)

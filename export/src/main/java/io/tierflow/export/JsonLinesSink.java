@@ -38,11 +38,17 @@ public final class JsonLinesSink implements EventSink {
 
   /** Writes to standard output, whether that is a file or not. */
   public static JsonLinesSink openStandardOutput() throws IOException {
-    Path path = Path.of("/dev/stdout");
+    Path path = findOutputFile();
     FileOutputStream output = new FileOutputStream(FileDescriptor.out);
-    return Files.isRegularFile(path)
+    return path != null
         ? new JsonLinesSink(output, FileDescriptor.out::sync).endPartialLine(path)
         : new JsonLinesSink(output);
+  }
+
+  /** Returns null unless standard output is a regular file. The path is a symbolic link. */
+  public static @Nullable Path findOutputFile() {
+    Path path = Path.of("/dev/stdout");
+    return Files.isRegularFile(path) ? path : null;
   }
 
   /**

@@ -8,13 +8,22 @@ import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DefaultStateFilesTest {
+  private final Map<Long, List<Cursor>> cutsByCluster = new HashMap<>();
+
   @TempDir Path directory;
 
   @Test
@@ -51,25 +60,77 @@ class DefaultStateFilesTest {
     assertThat(selectFile("a:1", createCluster(2))).doesNotExist();
   }
 
+  @ParameterizedTest
+  @CsvSource({"a:1, , ", "c:1, , ", "b:1, events, drill", "c:1, events, drill"})
+  void ignoresTheNewerFileOfADrill(
+      String address, @Nullable Path output, @Nullable Path drillOutput) throws IOException {
+    writeCursor(selectFile("a:1", output, createCluster(1)), 1, 90);
+    writeCursor(selectFile("b:1", drillOutput, createRestoredCluster(2, 1, 10)), 2, 200);
+
+    assertThat(
+            StateFile.readCursor(selectFile(address, output, createRestoredCluster(3, 1, 80)))
+                .getClusterId())
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a:1, ", "b:1, events"})
+  void returnToTheSourceContinuesTheFileOfTheAbandonedCluster(
+      String restoredAddress, @Nullable Path output) throws IOException {
+    writeCursor(selectFile("a:1", output, createCluster(1)), 1, 90);
+    writeCursor(selectFile(restoredAddress, output, createRestoredCluster(2, 1, 10)), 2, 200);
+
+    Path file = selectFile("a:1", output, createCluster(1));
+
+    assertThat(StateFile.readCursor(file).getClusterId()).isEqualTo(2);
+    writeCursor(file, 1, 300);
+    assertThat(
+            StateFile.readCursor(selectFile(restoredAddress, Path.of("next"), createCluster(1)))
+                .getCheckpoint())
+        .as("the restored cluster's file is now the older one")
+        .isEqualTo(300);
+    assertThat(directory.toFile().list()).hasSize(2);
+  }
+
   private Path selectFile(String address, Metadata.Builder metadata) throws IOException {
-    return new DefaultStateFiles(directory, "audit", "", List.of(address))
+    return selectFile(address, null, metadata);
+  }
+
+  private Path selectFile(String address, @Nullable Path output, Metadata.Builder metadata)
+      throws IOException {
+    return new DefaultStateFiles(directory, "audit", "", output, List.of(address))
         .selectFile(metadata.build());
   }
 
-  private static void writeCursor(Path file, long clusterId, long checkpoint) {
+  private void writeCursor(Path file, long clusterId, long checkpoint) throws IOException {
     new StateFile(file)
         .recordCursor(
-            Cursor.newBuilder().setClusterId(clusterId).setCheckpoint(checkpoint).build());
+            Cursor.newBuilder()
+                .setClusterId(clusterId)
+                .setCheckpoint(checkpoint)
+                .addAllAncestors(cutsByCluster.getOrDefault(clusterId, List.of()))
+                .build());
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1_000 * checkpoint));
   }
 
   private static Metadata.Builder createCluster(long clusterId) {
-    return Metadata.newBuilder().setClusterId(clusterId).setDeploymentCount(1);
+    return Metadata.newBuilder().setClusterId(clusterId).setCheckpoint(1_000).setDeploymentCount(1);
   }
 
-  private static Metadata.Builder createRestoredCluster(long clusterId, long sourceId) {
+  private Metadata.Builder createRestoredCluster(long clusterId, long sourceId) {
+    return createRestoredCluster(clusterId, sourceId, 0);
+  }
+
+  private Metadata.Builder createRestoredCluster(
+      long clusterId, long sourceId, long cutCheckpoint) {
     Metadata.Builder metadata = createCluster(clusterId);
-    metadata.getRestoreBuilder().setPhase(Restore.Phase.FINISHED);
-    metadata.getHistoryBuilder().getRestoredCutBuilder().setClusterId(sourceId);
+    metadata.getRestoreBuilder().setPhase(Restore.Phase.FINISHED).setCheckpoint(cutCheckpoint);
+    metadata
+        .getHistoryBuilder()
+        .getRestoredCutBuilder()
+        .setClusterId(sourceId)
+        .setCheckpoint(cutCheckpoint);
+    cutsByCluster.put(clusterId, List.of(metadata.getHistory().getRestoredCut()));
     return metadata;
   }
 }

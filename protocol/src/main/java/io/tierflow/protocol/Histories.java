@@ -1,6 +1,8 @@
 package io.tierflow.protocol;
 
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.History;
+import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.MetadataOrBuilder;
 
@@ -21,11 +23,21 @@ public final class Histories {
   /** Returns whether {@code member} runs, and has history that no other node has copied yet. */
   public static boolean holdsIndex(MetadataOrBuilder metadata, Member member) {
     History history = metadata.getHistory();
-    return hasRetainingLevel(metadata)
-        && member.getState() != Member.State.DOWN
-        && history.getConsumersList().stream()
-            .anyMatch(consumer -> consumer.getName().equals(Limits.INDEX_CONSUMER_NAME))
+    return member.getState() != Member.State.DOWN
+        && mayHaveIndexFile(history)
         && (history.getSettings().getIndexNodeId() == member.getNodeId()
             || history.getFormerIndexNodeIdsList().contains(member.getNodeId()));
+  }
+
+  public static boolean isIndexEnabled(HistorySettings settings) {
+    return settings.getLevel() != Level.LEVEL_UNSPECIFIED && settings.getIndexMaxBytes() > 0;
+  }
+
+  /** An index that was turned off below feature level 5 has left no record of its consumer. */
+  private static boolean mayHaveIndexFile(History history) {
+    return history.getHasDeletedIndexConsumer()
+        || (history.getSettings().hasIndexNodeId() && !isIndexEnabled(history.getSettings()))
+        || history.getConsumersList().stream()
+            .anyMatch(consumer -> consumer.getName().equals(Limits.INDEX_CONSUMER_NAME));
   }
 }

@@ -81,7 +81,7 @@ public final class HistoryRules {
       case DELETE_CONSUMER -> {
         int index = findConsumerIndex(state, operation.getDeleteConsumer());
         requireCondition(index >= 0, "no consumer has the name " + operation.getDeleteConsumer());
-        state.editHeader().getHistoryBuilder().removeConsumers(index);
+        deleteConsumer(state, index);
       }
       case FINISH_INDEX_COPY -> finishIndexCopy(state, operation.getFinishIndexCopy());
       case OPERATION_NOT_SET -> throw new RefusalException("the request names no known operation");
@@ -116,13 +116,37 @@ public final class HistoryRules {
     requireCondition(
         !change.hasIndexNodeId() || (member != null && member.getIntent() == Member.Intent.SERVE),
         "node " + change.getIndexNodeId() + " is not a member, or is being drained");
+    int previousNodeId = state.getHeader().getHistory().getSettings().getIndexNodeId();
+    if (settings.getIndexNodeId() != previousNodeId) {
+      checkIndexMove(state, previousNodeId);
+    }
     setSettings(state, settings.build());
-    if (settings.getIndexMaxBytes() == 0 || settings.getLevel() == Level.LEVEL_UNSPECIFIED) {
+    if (!Histories.isIndexEnabled(settings.build())) {
       int index = findConsumerIndex(state, Limits.INDEX_CONSUMER_NAME);
       if (index >= 0) {
-        state.editHeader().getHistoryBuilder().removeConsumers(index);
+        deleteConsumer(state, index);
       }
     }
+  }
+
+  /** Refuses a request that would take the index from {@code nodeId} without its history. */
+  public static void checkIndexMove(ClusterState state, int nodeId) throws RefusalException {
+    Member member = state.findMember(nodeId);
+    requireCondition(
+        Histories.hasRetainingLevel(state.getHeader())
+            || member == null
+            || !Histories.holdsIndex(state.getHeader(), member),
+        "node %d has the index of the searches, which cannot be copied at feature level %d; run 'tierflow upgrade finalize' first, or stop the node to drop the index's history"
+            .formatted(nodeId, state.getHeader().getFeatureLevel()));
+  }
+
+  private static void deleteConsumer(ClusterState state, int index) {
+    History.Builder history = state.editHeader().getHistoryBuilder();
+    if (Histories.hasRetainingLevel(state.getHeader())
+        && history.getConsumers(index).getName().equals(Limits.INDEX_CONSUMER_NAME)) {
+      history.setHasDeletedIndexConsumer(true);
+    }
+    history.removeConsumers(index);
   }
 
   private static void setSettings(ClusterState state, HistorySettings settings) {

@@ -2,6 +2,7 @@ package io.tierflow.control.placement;
 
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 
+import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
@@ -104,6 +105,7 @@ public final class Membership {
       if (!allowsZoneMajority) {
         checkZones(state, nodeId, remaining);
       }
+      HistoryRules.checkIndexMove(state, nodeId);
     }
     boolean keepsZoneSpread =
         !allowsZoneMajority

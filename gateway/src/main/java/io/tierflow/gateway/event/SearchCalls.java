@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.Envelope;
@@ -78,10 +79,6 @@ public final class SearchCalls {
         : CallResult.createFailure(outcome, answer.getBody().toStringUtf8());
   }
 
-  public static boolean isIndexEnabled(HistorySettings settings) {
-    return settings.getLevel() != Level.LEVEL_UNSPECIFIED && settings.getIndexMaxBytes() > 0;
-  }
-
   /** {@code localIndex} must not block. It may answer on any thread. */
   public void setIndex(BiConsumer<SearchQuery, Consumer<SearchAnswer>> localIndex) {
     index = localIndex;
@@ -95,7 +92,7 @@ public final class SearchCalls {
   /** Without a level, the database of an export lacks the new instances. Thread-safe. */
   public boolean hasIndex(HistorySettings settings) {
     return externalIndex == null
-        ? isIndexEnabled(settings)
+        ? Histories.isIndexEnabled(settings)
         : settings.getLevel() != Level.LEVEL_UNSPECIFIED;
   }
 

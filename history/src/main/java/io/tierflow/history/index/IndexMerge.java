@@ -28,8 +28,25 @@ import java.util.List;
 public final class IndexMerge {
   private static final int ROWS_PER_TRANSACTION = 4096;
 
-  /** {@code isLoaded} is true if the index has every instance that ran at {@code cursor}. */
-  public record Position(Cursor cursor, boolean isLoaded) {}
+  /**
+   * @param isLoaded whether the index has every instance that ran at {@code cursor}
+   * @param gapCheckpoint that of its last gap, or of its start
+   */
+  public record Position(Cursor cursor, boolean isLoaded, long gapCheckpoint) {}
+
+  /** Any other SQLException of a merge is from its target. */
+  public static final class SourceException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    private SourceException(SQLException cause) {
+      super(cause.getMessage(), cause.getSQLState(), cause.getErrorCode(), cause);
+    }
+  }
+
+  @FunctionalInterface
+  private interface SourceCall<T> {
+    T callSource() throws SQLException;
+  }
 
   private final Tables tables;
   private final RowCache rows;
@@ -48,27 +65,28 @@ public final class IndexMerge {
       RowChecksums.prepareTables(session, 0);
       Row status = new Tables(session).getStatus();
       return new Position(
-          StoredCursor.readPosition(status).build(), status.getNumber(IS_RESYNCHRONIZING) == 0);
+          StoredCursor.readPosition(status).build(),
+          status.getNumber(IS_RESYNCHRONIZING) == 0,
+          status.getNumber(GAP_CHECKPOINT));
     }
   }
 
   /** The source's rows after {@code maxCheckpoint} are omitted, because a restore undid them. */
   public static void mergeHistory(Database source, Database target, long maxCheckpoint)
       throws SQLException, InterruptedException {
-    try (Session input = new Session(source.openWriter());
+    try (Session input = new Session(callSource(source::openWriter));
         Session output = new Session(target.openWriter())) {
-      RowChecksums.prepareTables(input, 0);
+      List<Row> definitions = callSource(() -> readDefinitions(input));
       RowChecksums.prepareTables(output, 0);
       IndexMerge merge = new IndexMerge(output, maxCheckpoint);
-      for (Row definition : input.queryRows(Table.DEFINITION, Sql.createSql(""))) {
+      for (Row definition : definitions) {
         merge.rows.getOrCreateRow(Table.DEFINITION, definition.getId()).copyValues(definition);
       }
       // The instances come first, because the other rows need theirs.
       for (Table table : Table.findTablesWith(ROOT_INSTANCE_KEY).reversed()) {
-        for (List<Row> chunk =
-                input.queryRowsAfter(table, Tables.createId(Long.MIN_VALUE), ROWS_PER_TRANSACTION);
+        for (List<Row> chunk = readChunk(input, table, Tables.createId(Long.MIN_VALUE));
             !chunk.isEmpty();
-            chunk = input.queryRowsAfter(table, chunk.getLast().getId(), ROWS_PER_TRANSACTION)) {
+            chunk = readChunk(input, table, chunk.getLast().getId())) {
           if (Thread.interrupted()) {
             throw new InterruptedException();
           }
@@ -77,6 +95,24 @@ public final class IndexMerge {
           target.limitLog(output);
         }
       }
+    }
+  }
+
+  private static List<Row> readDefinitions(Session input) throws SQLException {
+    RowChecksums.prepareTables(input, 0);
+    return input.queryRows(Table.DEFINITION, Sql.createSql(""));
+  }
+
+  private static List<Row> readChunk(Session input, Table table, RowCache.RowId previousId)
+      throws SourceException {
+    return callSource(() -> input.queryRowsAfter(table, previousId, ROWS_PER_TRANSACTION));
+  }
+
+  private static <T> T callSource(SourceCall<T> call) throws SourceException {
+    try {
+      return call.callSource();
+    } catch (SQLException e) {
+      throw new SourceException(e);
     }
   }
 

@@ -12,6 +12,7 @@ import io.tierflow.history.index.IndexMerge.Position;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SearchAnswer;
 import io.tierflow.runtime.DiskSpace;
@@ -183,33 +184,55 @@ final class IndexCopy implements Runnable {
     return answer;
   }
 
-  /** The file with less to catch up on continues, and gets the ended history of the other. */
+  /** One file continues, and gets the ended history of the other. */
   private void combineFiles() throws IOException, SQLException, InterruptedException {
     Position copied = findPosition(copy);
     Position own = findPosition(local);
     if (copied == null) {
       return;
     }
-    Comparator<Position> order =
-        Comparator.<Position, Boolean>comparing(
-                position -> getLastValidCheckpoint(position) == Long.MAX_VALUE)
-            .thenComparing(Position::isLoaded)
-            .thenComparingLong(position -> position.cursor().getCheckpoint());
-    if (own != null && order.compare(own, copied) >= 0) {
-      mergeHistory(copy, copied, local);
+    boolean continuesLocal = own != null && comparePositions(own, copied) >= 0;
+    if (own != null
+        && !(continuesLocal ? mergeHistory(copy, copied, local) : mergeHistory(local, own, copy))) {
+      // The damaged file is gone, so the other one continues.
+      combineFiles();
+    } else if (continuesLocal) {
       local.truncateLog();
-      return;
+    } else {
+      local.replaceWith(copy);
     }
-    if (own != null) {
-      mergeHistory(local, own, copy);
-    }
-    local.replaceWith(copy);
   }
 
-  private void mergeHistory(SqliteDatabase from, Position position, SqliteDatabase to)
+  /**
+   * The greater one continues. After a gap, an index skips an instance's events until its snapshot.
+   * A file with an earlier gap, whose next events are retained, applies them all.
+   */
+  private int comparePositions(Position left, Position right) {
+    return Comparator.<Position, Boolean>comparing(
+            position -> getLastValidCheckpoint(position) == Long.MAX_VALUE)
+        .thenComparing(Position::isLoaded)
+        .thenComparingLong(position ->
+            canContinueWithoutGap(position) ? -position.gapCheckpoint() : Long.MIN_VALUE)
+        .thenComparingLong(position -> position.cursor().getCheckpoint())
+        .compare(left, right);
+  }
+
+  private boolean canContinueWithoutGap(Position position) {
+    History history = metadata.getHistory();
+    return position.cursor().getCheckpoint()
+        >= Math.max(history.getDeletedCheckpoint(), history.getRestartCheckpoint());
+  }
+
+  /** Returns false if either file was damaged, and has been moved aside. */
+  private boolean mergeHistory(SqliteDatabase from, Position position, SqliteDatabase to)
       throws IOException, InterruptedException {
-    callUnlessDamaged(
-        from, _ -> IndexMerge.mergeHistory(from, to, getLastValidCheckpoint(position)));
+    try {
+      IndexMerge.mergeHistory(from, to, getLastValidCheckpoint(position));
+      return true;
+    } catch (SQLException e) {
+      moveAsideIfDamaged(e instanceof IndexMerge.SourceException ? from : to, e);
+      return false;
+    }
   }
 
   /** A restore from copies of all disks can have undone the end of a file's history. */
@@ -236,13 +259,19 @@ final class IndexCopy implements Runnable {
       call.callDatabase(database);
       return true;
     } catch (SQLException e) {
-      IOException failure = new IOException(e.getMessage(), e);
-      if (!SqliteDatabase.isDamage(failure)) {
-        throw failure;
-      }
-      LOG.error("The history index lacks what a damaged file had: {}", database.moveAside(), e);
+      moveAsideIfDamaged(database, e);
       return false;
     }
+  }
+
+  /** Throws IOException if {@code cause} is no damage. */
+  private static void moveAsideIfDamaged(SqliteDatabase database, SQLException cause)
+      throws IOException {
+    IOException failure = new IOException(cause.getMessage(), cause);
+    if (!SqliteDatabase.isDamage(failure)) {
+      throw failure;
+    }
+    LOG.error("The history index lacks what a damaged file had: {}", database.moveAside(), cause);
   }
 
   private void finishCopy() throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import io.tierflow.history.search.Searches;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.node.core.NodeCore;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.event.Level;
@@ -313,7 +314,7 @@ public final class NodeHistory {
             .findFirst();
     // A standby's partitions answer no reader until its promotion.
     boolean hasWriter =
-        SearchCalls.isIndexEnabled(settings) && !Restores.isPausing(metadata.getRestore());
+        Histories.isIndexEnabled(settings) && !Restores.isPausing(metadata.getRestore());
     if (settings.getIndexNodeId() != nodeId || (!hasWriter && sourceNodeId.isEmpty())) {
       return null;
     }

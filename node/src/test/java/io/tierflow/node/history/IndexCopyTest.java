@@ -44,6 +44,7 @@ class IndexCopyTest {
               Timeline.newBuilder().setId(2).setInheritedCheckpoint(50).setFirstCheckpoint(100))
           .build();
 
+  private final Metadata.Builder metadata = METADATA.toBuilder();
   private DiskSpace diskSpace = new DiskSpace(() -> 1L << 40, 0);
 
   @TempDir Path directory;
@@ -112,6 +113,43 @@ class IndexCopyTest {
     assertThat(listInstanceKeys()).containsExactly(3L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"own, 120", "own, 105", "former, 120", "former, 105"})
+  void keepsTheIntactFileIfTheMergeFindsAnAlteredRow(String damagedName, long damagedCheckpoint)
+      throws Exception {
+    writeEnds(damagedName.equals("own") ? "former" : "own", 2, 110, 1, 2);
+    writeEnds(damagedName, 2, damagedCheckpoint, 2);
+    try (Session session = new Session(openDatabase(damagedName).openWriter())) {
+      session.executeUpdate(Sql.createSql("UPDATE history_instance SET business_id = 'altered'"));
+      session.commitTransaction();
+    }
+
+    copyIndex(-1);
+
+    assertThat(listInstanceKeys()).containsExactly(1L, 2L);
+    assertThat(IndexMerge.readPosition(openDatabase("own")).cursor().getCheckpoint())
+        .isEqualTo(110);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"110, 110", "111, 120"})
+  void continuesTheFileWithTheEarlierGapWhileItsEventsAreRetained(
+      long deletedCheckpoint, long expectedCheckpoint) throws Exception {
+    writeEnds("former", 2, 110, 1);
+    ReadResponse.Builder load = ReadResponse.newBuilder();
+    load.getGapBuilder().setCursor(Lineage.createCursor(METADATA, 105));
+    load.getResolvedBuilder().setCursor(load.getGap().getCursor()).setSnapshotCheckpoint(115);
+    writeResponse("own", load.build());
+    writeEnds("own", 2, 120, 2);
+    metadata.getHistoryBuilder().setDeletedCheckpoint(deletedCheckpoint);
+
+    copyIndex(-1);
+
+    assertThat(listInstanceKeys()).containsExactly(1L, 2L);
+    assertThat(IndexMerge.readPosition(openDatabase("own")).cursor().getCheckpoint())
+        .isEqualTo(expectedCheckpoint);
+  }
+
   private void copyIndex(int failedCallIndex) {
     IndexCopy.Source source =
         new IndexCopy.Source() {
@@ -131,7 +169,7 @@ class IndexCopyTest {
                 ControlResponse.newBuilder().setStatus(ControlResponse.Status.OK).build());
           }
         };
-    new IndexCopy(source, 1, directory.resolve("own"), METADATA, diskSpace).run();
+    new IndexCopy(source, 1, directory.resolve("own"), metadata.build(), diskSpace).run();
   }
 
   private void writeEnds(String name, long timelineId, long checkpoint, long... instanceKeys)
@@ -150,9 +188,13 @@ class IndexCopyTest {
         .getResolvedBuilder()
         .setCursor(
             Lineage.createCursor(METADATA, checkpoint).toBuilder().setTimelineId(timelineId));
+    writeResponse(name, response.build());
+  }
+
+  private void writeResponse(String name, ReadResponse response) throws IOException {
     RetentionLimits limits = new RetentionLimits(Duration.ofDays(1), Long.MAX_VALUE);
     try (IndexSink sink = IndexSink.openSink(openDatabase(name), limits)) {
-      sink.writeResponses(List.of(response.build()));
+      sink.writeResponses(List.of(response));
     }
   }
 
