@@ -20,8 +20,7 @@ None but the last was built.
 The metadata lists the former nodes whose file has not been copied. While one of them is up, the index's node copies instead of writing. So a planned move and the return of a
 failed node are one case, and a former node that goes down only postpones its copy. The events wait meanwhile, because the index is a consumer.
 
-One file continues: one whose cursor no restore has undone, then one that has loaded its running instances, then the one with the earlier gap if its next events are retained, then the newer.
-Taking the newer at once saved a backlog, but [lost steps](bugs/merged-index-lacks-steps-during-outage.md). It gets the other's
+The file with less to catch up on continues: one whose cursor no restore has undone, then one that has loaded its running instances, then the newer. It gets the other's
 ended rows and variables through the same code that counts all rows. Open rows must agree with the cursor, so they are not merged. My first version therefore lost the ended elements
 of running instances that the continuing file had yet to read; it now adds those instances, and their events correct them.
 

@@ -28,11 +28,8 @@ import java.util.List;
 public final class IndexMerge {
   private static final int ROWS_PER_TRANSACTION = 4096;
 
-  /**
-   * @param isLoaded whether the index has every instance that ran at {@code cursor}
-   * @param gapCheckpoint that of its last gap, or of its start
-   */
-  public record Position(Cursor cursor, boolean isLoaded, long gapCheckpoint) {}
+  /** {@code isLoaded} is true if the index has every instance that ran at {@code cursor}. */
+  public record Position(Cursor cursor, boolean isLoaded) {}
 
   /** Any other SQLException of a merge is from its target. */
   public static final class SourceException extends SQLException {
@@ -65,9 +62,7 @@ public final class IndexMerge {
       RowChecksums.prepareTables(session, 0);
       Row status = new Tables(session).getStatus();
       return new Position(
-          StoredCursor.readPosition(status).build(),
-          status.getNumber(IS_RESYNCHRONIZING) == 0,
-          status.getNumber(GAP_CHECKPOINT));
+          StoredCursor.readPosition(status).build(), status.getNumber(IS_RESYNCHRONIZING) == 0);
     }
   }
 

@@ -80,10 +80,12 @@ final class Projection {
 
   private final Tables tables;
   private final RowCache rows;
+  private final InstancePlaceholders placeholders;
 
   Projection(Tables tables) {
     this.tables = tables;
     this.rows = tables.getRows();
+    this.placeholders = new InstancePlaceholders(tables);
   }
 
   void applyEvents(List<Event> batch) throws SQLException {
@@ -142,8 +144,10 @@ final class Projection {
       applyInstance(event, instance);
       return;
     }
+    if (instance == null && target != null) {
+      instance = placeholders.createPlaceholder(event);
+    }
     if (instance == null) {
-      // It began in a gap, and its snapshot or end follows; or retention has deleted it.
       return;
     }
     if (event.hasTokens()) {
@@ -191,8 +195,10 @@ final class Projection {
     boolean hasEnded = hasEnded(instance);
     // The events after a gap can repeat a start, and then repeat all that followed it.
     boolean isStart = action == Instance.Action.STARTED && !event.getIsSnapshot();
+    boolean isPlaceholder = oldRow != null && InstancePlaceholders.isPlaceholder(oldRow);
     boolean hasMissedEvents = !isStart && (oldRow == null || precedesGap(oldRow));
     Row row = rows.getOrCreateRow(Table.INSTANCE, Tables.createId(event.getInstanceKey()));
+    long previousDefinitionKey = row.getNumber(DEFINITION_KEY);
     setContext(row, event)
         .setText(STATE, hasEnded ? action.name() : Tables.ACTIVE)
         .setNumber(START_TIME, instance.getStartTimeMillis())
@@ -204,7 +210,7 @@ final class Projection {
         .setOptionalKey(PARENT_INSTANCE_KEY, instance.getParentInstanceKey())
         .setOptionalKey(PARENT_ELEMENT_INSTANCE_KEY, instance.getParentElementInstanceKey());
     // An instance that precedes feature level 5 can have lost its main key at its end.
-    if (!hasEnded || oldRow == null) {
+    if (!hasEnded || oldRow == null || isPlaceholder) {
       row.setText(CORRELATION_KEY, instance.getCorrelationKey());
     }
     rows.getOrCreateRow(Table.DEFINITION, Tables.createId(event.getDefinitionKey()))
@@ -212,6 +218,9 @@ final class Projection {
         .setNumber(VERSION, instance.getDefinitionVersion())
         .setText(VERSION_TAG, instance.getVersionTag())
         .setText(NAME, instance.getProcessName());
+    if (isPlaceholder) {
+      placeholders.completeDependents(row, previousDefinitionKey);
+    }
     if (hasEnded || isStart || event.getIsSnapshot()) {
       TokenSets.clearTokens(row);
     } else {

@@ -2,19 +2,23 @@ package io.tierflow.history.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
 import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.protocol.event.Event;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.protocol.event.UserTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -64,6 +68,66 @@ public abstract class IndexRecoveryContract extends IndexContract {
 
     assertHasAllOpenItems(cluster);
     assertHasEveryItem(cluster);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsWhatOlderInstancesDoBetweenAGapAndTheirSnapshots(long seed) throws Exception {
+    FakeCluster cluster = new FakeCluster(seed, Level.VARIABLES);
+    cluster.runCheckpoints(4);
+    cluster.expireEvents();
+    long gapCheckpoint = cluster.getLastCursor().getCheckpoint();
+    cluster.runCheckpoints(4);
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(2);
+
+    copyEvents(cluster, NO_LIMITS, new Random(seed));
+
+    assertHasAllOpenItems(cluster);
+    List<Event> events =
+        cluster.getEvents().stream()
+            .filter(event -> event.getCheckpoint() > gapCheckpoint)
+            .toList();
+    assertHasKeys(Entity.ELEMENT_INSTANCE, events, event -> event.getElement().getKey());
+    assertHasKeys(Entity.JOB, events, event -> event.getJob().getKey());
+    assertHasKeys(Entity.INCIDENT, events, event -> event.getIncident().getKey());
+    assertHasKeys(Entity.USER_TASK, events, event -> event.getUserTask().getKey());
+  }
+
+  /** Instance 2 is migrated from definition 5, which no event describes. */
+  @Test
+  void completesTheTasksThatPrecedeTheSnapshotOfTheirInstance() throws Exception {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    response.getGapBuilder().getCursorBuilder().setClusterId(1).setCheckpoint(10);
+    addEvent(response, 1, 4).getUserTaskBuilder().setKey(11).setState(UserTask.State.COMPLETED);
+    addEvent(response, 2, 5).getUserTaskBuilder().setKey(12).setState(UserTask.State.COMPLETED);
+    addEvent(response, 1, 4).setIsSnapshot(true).getInstanceBuilder().addTags("urgent");
+    addEvent(response, 2, 4).setIsSnapshot(true).getInstanceBuilder();
+    response.getResolvedBuilder().setTimeMillis(1).setSnapshotCheckpoint(10);
+    response.getResolvedBuilder().getCursorBuilder().setClusterId(1).setCheckpoint(11);
+
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      sink.writeResponses(List.of(response.build()));
+    }
+
+    List<JsonNode> tasks = listItems(Entity.USER_TASK);
+    assertThat(listKeys(Entity.USER_TASK, tasks)).containsExactly(11L);
+    assertThat(tasks.getFirst().get("tags").toString()).isEqualTo("[\"urgent\"]");
+  }
+
+  private static Event.Builder addEvent(
+      ReadResponse.Builder response, long instanceKey, long definitionKey) {
+    return response
+        .addEventsBuilder()
+        .setId("event-" + response.getEventsCount())
+        .setCheckpoint(11)
+        .setInstanceKey(instanceKey)
+        .setDefinitionKey(definitionKey);
+  }
+
+  private void assertHasKeys(Entity entity, List<Event> events, Function<Event, Long> getKey) {
+    assertThat(listKeys(entity, listItems(entity)))
+        .containsAll(events.stream().map(getKey).filter(key -> key != 0).toList());
   }
 
   @Test

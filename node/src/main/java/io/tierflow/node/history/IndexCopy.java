@@ -12,7 +12,6 @@ import io.tierflow.history.index.IndexMerge.Position;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.schema.ControlResponse;
-import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.SearchAnswer;
 import io.tierflow.runtime.DiskSpace;
@@ -184,7 +183,7 @@ final class IndexCopy implements Runnable {
     return answer;
   }
 
-  /** One file continues, and gets the ended history of the other. */
+  /** The file with less to catch up on continues, and gets the ended history of the other. */
   private void combineFiles() throws IOException, SQLException, InterruptedException {
     Position copied = findPosition(copy);
     Position own = findPosition(local);
@@ -203,24 +202,12 @@ final class IndexCopy implements Runnable {
     }
   }
 
-  /**
-   * The greater one continues. After a gap, an index skips an instance's events until its snapshot.
-   * A file with an earlier gap, whose next events are retained, applies them all.
-   */
   private int comparePositions(Position left, Position right) {
     return Comparator.<Position, Boolean>comparing(
             position -> getLastValidCheckpoint(position) == Long.MAX_VALUE)
         .thenComparing(Position::isLoaded)
-        .thenComparingLong(position ->
-            canContinueWithoutGap(position) ? -position.gapCheckpoint() : Long.MIN_VALUE)
         .thenComparingLong(position -> position.cursor().getCheckpoint())
         .compare(left, right);
-  }
-
-  private boolean canContinueWithoutGap(Position position) {
-    History history = metadata.getHistory();
-    return position.cursor().getCheckpoint()
-        >= Math.max(history.getDeletedCheckpoint(), history.getRestartCheckpoint());
   }
 
   /** Returns false if either file was damaged, and has been moved aside. */

@@ -44,7 +44,6 @@ class IndexCopyTest {
               Timeline.newBuilder().setId(2).setInheritedCheckpoint(50).setFirstCheckpoint(100))
           .build();
 
-  private final Metadata.Builder metadata = METADATA.toBuilder();
   private DiskSpace diskSpace = new DiskSpace(() -> 1L << 40, 0);
 
   @TempDir Path directory;
@@ -131,25 +130,6 @@ class IndexCopyTest {
         .isEqualTo(110);
   }
 
-  @ParameterizedTest
-  @CsvSource({"110, 110", "111, 120"})
-  void continuesTheFileWithTheEarlierGapWhileItsEventsAreRetained(
-      long deletedCheckpoint, long expectedCheckpoint) throws Exception {
-    writeEnds("former", 2, 110, 1);
-    ReadResponse.Builder load = ReadResponse.newBuilder();
-    load.getGapBuilder().setCursor(Lineage.createCursor(METADATA, 105));
-    load.getResolvedBuilder().setCursor(load.getGap().getCursor()).setSnapshotCheckpoint(115);
-    writeResponse("own", load.build());
-    writeEnds("own", 2, 120, 2);
-    metadata.getHistoryBuilder().setDeletedCheckpoint(deletedCheckpoint);
-
-    copyIndex(-1);
-
-    assertThat(listInstanceKeys()).containsExactly(1L, 2L);
-    assertThat(IndexMerge.readPosition(openDatabase("own")).cursor().getCheckpoint())
-        .isEqualTo(expectedCheckpoint);
-  }
-
   private void copyIndex(int failedCallIndex) {
     IndexCopy.Source source =
         new IndexCopy.Source() {
@@ -169,7 +149,7 @@ class IndexCopyTest {
                 ControlResponse.newBuilder().setStatus(ControlResponse.Status.OK).build());
           }
         };
-    new IndexCopy(source, 1, directory.resolve("own"), metadata.build(), diskSpace).run();
+    new IndexCopy(source, 1, directory.resolve("own"), METADATA, diskSpace).run();
   }
 
   private void writeEnds(String name, long timelineId, long checkpoint, long... instanceKeys)
@@ -188,13 +168,9 @@ class IndexCopyTest {
         .getResolvedBuilder()
         .setCursor(
             Lineage.createCursor(METADATA, checkpoint).toBuilder().setTimelineId(timelineId));
-    writeResponse(name, response.build());
-  }
-
-  private void writeResponse(String name, ReadResponse response) throws IOException {
     RetentionLimits limits = new RetentionLimits(Duration.ofDays(1), Long.MAX_VALUE);
     try (IndexSink sink = IndexSink.openSink(openDatabase(name), limits)) {
-      sink.writeResponses(List.of(response));
+      sink.writeResponses(List.of(response.build()));
     }
   }
 
