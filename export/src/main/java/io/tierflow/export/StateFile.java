@@ -35,6 +35,7 @@ final class StateFile {
   private final Path file;
   private final Map<Integer, String> eventIdBySlot = new HashMap<>();
   private Cursor cursor = Cursor.getDefaultInstance();
+  private long maxCheckpoint;
   private long appendedBytes;
 
   StateFile(Path file) {
@@ -55,7 +56,11 @@ final class StateFile {
   }
 
   private ReadRequest createChange(Collection<String> eventIds) {
-    return ReadRequest.newBuilder().setLastCursor(cursor).addAllLastEventIds(eventIds).build();
+    return ReadRequest.newBuilder()
+        .setLastCursor(cursor)
+        .setMaxWrittenCheckpoint(maxCheckpoint)
+        .addAllLastEventIds(eventIds)
+        .build();
   }
 
   void recordEvents(List<Event> events) {
@@ -91,6 +96,7 @@ final class StateFile {
       eventIdBySlot.clear();
     }
     cursor = newCursor;
+    maxCheckpoint = Math.max(maxCheckpoint, newCursor.getCheckpoint());
   }
 
   /** Returns false for a repeated event. */
@@ -112,6 +118,7 @@ final class StateFile {
   private void loadChanges() throws IOException {
     for (ReadRequest change : readChanges(file)) {
       setCursor(change.getLastCursor());
+      maxCheckpoint = Math.max(maxCheckpoint, change.getMaxWrittenCheckpoint());
       change.getLastEventIdsList().forEach(this::advanceSlot);
     }
   }

@@ -35,6 +35,14 @@ class TrackedSinkTest {
   }
 
   @Test
+  void remembersItsGreatestCheckpointAcrossARestore() throws Exception {
+    writeResponse(createResponse(9, "0001a"));
+    writeResponse(createResponse(4, "0001a").setGap(createRestore()));
+
+    assertThat(new StateFile(getFile()).describeContent().getMaxWrittenCheckpoint()).isEqualTo(9);
+  }
+
+  @Test
   void failedWriteRecordsItsEventsButNeitherItsCursorNorItsGap() throws Exception {
     writeResponse(createResponse(5, "0001a"));
     OutputStream closed = OutputStream.nullOutputStream();

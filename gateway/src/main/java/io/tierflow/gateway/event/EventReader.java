@@ -124,7 +124,11 @@ public final class EventReader {
       failStream(Lineage.AWAITED_RESTORE_REASON, false);
       return;
     }
-    if (isRelated && lastCursor.getCheckpoint() >= after.getCheckpoint()) {
+    long writtenCheckpoint =
+        lastCursor.getClusterId() == metadata.getClusterId()
+            ? lastCursor.getCheckpoint()
+            : Math.max(lastCursor.getCheckpoint(), request.getMaxWrittenCheckpoint());
+    if (isRelated && writtenCheckpoint >= after.getCheckpoint()) {
       consumedPages =
           request.getLastEventIdsList().stream()
               .flatMap(eventId -> EventPages.parseEventId(eventId).stream())

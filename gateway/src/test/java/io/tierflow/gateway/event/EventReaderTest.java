@@ -66,6 +66,37 @@ class EventReaderTest {
             .setHistory(History.getDefaultInstance())
             .setRestore(Restore.newBuilder().setPhase(phase))
             .build();
+    ReadRequest request =
+        ReadRequest.newBuilder().setAfter(Cursor.newBuilder().setClusterId(2)).build();
+
+    assertThat(listFailurePermanences(metadata, request)).containsExactly(isRefused);
+  }
+
+  /** The export has read cluster 1, returned to its source 2, and comes back. */
+  @ParameterizedTest
+  @CsvSource({"500, 1", "499, 0"})
+  void lowerCursorOfTheSourceOpensAGapUnlessItIsOutdated(long maxWrittenCheckpoint, int gapCount) {
+    Metadata.Builder metadata = Metadata.newBuilder().setClusterId(1).setCheckpoint(600);
+    metadata.addTimelinesBuilder().setId(1);
+    metadata.getRestoreBuilder().setPhase(Restore.Phase.FINISHED).setCheckpoint(10);
+    metadata.getHistoryBuilder().getRestoredCutBuilder().setClusterId(2);
+    metadata
+        .getHistoryBuilder()
+        .addConsumersBuilder()
+        .setName("audit")
+        .setAcknowledgedCheckpoint(500);
+    ReadRequest request =
+        ReadRequest.newBuilder()
+            .setConsumer("audit")
+            .setLastCursor(Cursor.newBuilder().setClusterId(2).setCheckpoint(20))
+            .setMaxWrittenCheckpoint(maxWrittenCheckpoint)
+            .build();
+
+    assertThat(listFailurePermanences(metadata.build(), request)).hasSize(gapCount);
+  }
+
+  /** Opens a reader, whose request for a gap the control group refuses. */
+  private static List<Boolean> listFailurePermanences(Metadata metadata, ReadRequest request) {
     Scheduler scheduler = new Scheduler(1);
     SimulatedProcess process = new SimulatedProcess(scheduler, 0);
     EventReaders readers =
@@ -81,7 +112,7 @@ class EventReaderTest {
     List<Boolean> permanences = new ArrayList<>();
 
     readers.openReader(
-        ReadRequest.newBuilder().setAfter(Cursor.newBuilder().setClusterId(2)).build(),
+        request,
         new EventReader.Listener() {
           @Override
           public void onBatch(EventBatch batch) {
@@ -93,7 +124,6 @@ class EventReaderTest {
             permanences.add(isPermanent);
           }
         });
-
-    assertThat(permanences).containsExactly(isRefused);
+    return permanences;
   }
 }
