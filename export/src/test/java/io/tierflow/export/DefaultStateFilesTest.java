@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +91,17 @@ class DefaultStateFilesTest {
         .as("the restored cluster's file is now the older one")
         .isEqualTo(300);
     assertThat(directory.toFile().list()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the cluster that the pipe has received last")
+  void pipeReturnsToTheSourceAtAnotherAddress() throws IOException {
+    writeCursor(selectFile("a:1", createCluster(1)), 1, 90);
+    writeCursor(selectFile("b:1", createRestoredCluster(2, 1, 10)), 2, 200);
+
+    assertThat(StateFile.readCursor(selectFile("a:1", createCluster(1))).getClusterId())
+        .as("the cluster that the pipe has received last")
+        .isEqualTo(2);
   }
 
   private Path selectFile(String address, Metadata.Builder metadata) throws IOException {
