@@ -49,7 +49,8 @@ class ReturningNodeTest {
       waitUntil(
           "node 2 is ready",
           () -> {
-            setLargeVariable(client, key, 0);
+            // The writes during the snapshot must exceed log-retention.
+            IntStream.range(0, 8).forEach(id -> setLargeVariable(client, key, id));
             return node.fetchStatusCode("/health/ready") == 200;
           });
 
