@@ -12,3 +12,6 @@ An unlisted value came first in the library, and now comes last. A list with a r
 **Cost.** A second pass over the matching rules, for these two policies only.
 
 **Test.** `OutputPriorityTest` compares with hand-sorted rules. For these policies `DecisionAgreementTest` now draws only listed outputs, since the library is no oracle for the others.
+
+A second tester found tables that 0.4.0 ordered correctly and this fix did not: quoted output values with numbers as outputs, the reverse, and a string with a lone backslash. I had assumed that both have one type, and that FEEL drops such a backslash.
+An unlisted value now has the rank of the same number with or without quotes (`outputIsRankedByItsText`).

@@ -28,6 +28,8 @@ final class OutputPriorities {
   /** The keys are texts and numbers. A word without quotes also stands for the string. */
   private final Map<Object, Integer> ranksByValue = new HashMap<>();
 
+  private final Map<Object, Integer> ranksByOtherType = new HashMap<>();
+
   private boolean hasOnlyLiterals = true;
 
   OutputPriorities(String outputValues) {
@@ -39,7 +41,10 @@ final class OutputPriorities {
     return hasOnlyLiterals;
   }
 
-  /** The highest priority has the lowest number. A value that is not listed follows all others. */
+  /**
+   * The highest priority has the lowest number. A value that is not listed has the rank of the same
+   * number with or without quotes, or else follows all others.
+   */
   int getRank(Val value) {
     Object key =
         switch (value) {
@@ -49,7 +54,7 @@ final class OutputPriorities {
           case ValNull$ _ -> "null";
           default -> value.getClass();
         };
-    return ranksByValue.getOrDefault(key, LOWEST_RANK);
+    return ranksByValue.getOrDefault(key, ranksByOtherType.getOrDefault(key, LOWEST_RANK));
   }
 
   private void addEntry(String entry) {
@@ -58,8 +63,12 @@ final class OutputPriorities {
       String content = entry.substring(1, entry.length() - 1);
       ranksByValue.putIfAbsent(
           ESCAPE.matcher(content).replaceAll(OutputPriorities::decodeEscape), rank);
+      if (NUMBER.matcher(content).matches()) {
+        ranksByOtherType.putIfAbsent(new BigDecimal(content).stripTrailingZeros(), rank);
+      }
     } else if (NUMBER.matcher(entry).matches()) {
       ranksByValue.putIfAbsent(new BigDecimal(entry).stripTrailingZeros(), rank);
+      ranksByOtherType.putIfAbsent(entry, rank);
     } else if (WORDS.matcher(entry).matches()) {
       ranksByValue.putIfAbsent(entry, rank);
     } else {
@@ -74,9 +83,12 @@ final class OutputPriorities {
           case "n" -> "\n";
           case "r" -> "\r";
           case "t" -> "\t";
+          case "b" -> "\b";
+          case "f" -> "\f";
+          case "\"", "'", "\\" -> code;
           default ->
               code.length() == 1
-                  ? code
+                  ? escape.group()
                   : Character.toString(Integer.parseInt(code.substring(1), 16));
         });
   }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table with priorities equals one in rule order whose rules are sorted by hand. */
 class OutputPriorityTest {
@@ -26,6 +28,8 @@ class OutputPriorityTest {
           "\"a \\\"b\\\", c\"",
           "\"\"",
           "\"1\"",
+          "\"CORP\\Admins\"",
+          "\"a\\\\b\"",
           "true",
           "false",
           "null",
@@ -69,8 +73,31 @@ class OutputPriorityTest {
         .contains("only strings, numbers and booleans");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "1","2","3"           | 3       | 1
+          1,2,3                 | "3"     | "1"
+          "1.5","2.5"           | 2.5     | 1.5
+          "CORP\\Admins","Users" | "Users" | "CORP\\Admins"
+          """)
+  void outputIsRankedByItsText(String outputValues, String lowOutput, String highOutput)
+      throws Exception {
+    List<String> outputs = List.of(createOutput("a", List.of(outputValues)));
+
+    assertThat(evaluateTable("PRIORITY", outputs, List.of(List.of(lowOutput), List.of(highOutput))))
+        .isEqualTo(evaluateTable("FIRST", outputs, List.of(List.of(highOutput))));
+  }
+
   private static int getRank(List<String> outputValues, String value) {
-    return outputValues.contains(value) ? outputValues.indexOf(value) : VALUES.size();
+    String otherSpelling = value.equals("1") ? "\"1\"" : value.replace("\"1\"", "1");
+    return Stream.of(value, otherSpelling)
+        .filter(outputValues::contains)
+        .map(outputValues::indexOf)
+        .findFirst()
+        .orElse(VALUES.size());
   }
 
   private static String chooseValue(Random random) {
