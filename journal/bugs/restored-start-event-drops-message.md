@@ -12,7 +12,7 @@ A resumed start therefore counts from the installation, and the purge bound is u
 
 A further step in the installation would have needed a new stored position. The reported sequence needs none, because the control tier keeps its maximum.
 
-**Cost.** A deployment of a process with start timers takes one more tick and commit, and one beside waiting start messages takes their scan. After a leader change, it waits for the probe of the slots' indexes.
+**Cost.** A deployment of a process with start timers takes one more tick and commit, and [one that restores an awaited start event](waiting-start-messages-time-out-deployments.md) takes the scan of the waiting start messages. After a leader change, it waits for the probe of the slots' indexes.
 
 **Limit.** Before the scan has reached a key, a publication for that key judges the waiting messages by the present. The deployment is unacknowledged then, unless the slot was moving.
 

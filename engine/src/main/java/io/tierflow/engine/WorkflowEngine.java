@@ -20,6 +20,7 @@ import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.deployment.InstallationPlanner;
+import io.tierflow.engine.deployment.StartEventChanges;
 import io.tierflow.engine.element.Behaviors;
 import io.tierflow.engine.event.InstanceSnapshots;
 import io.tierflow.engine.execution.DueTaskRunner;
@@ -422,10 +423,10 @@ public final class WorkflowEngine implements Engine {
     return DueTaskRunner.createTask(executor, key);
   }
 
-  private void onLatestVersionsChanged(List<String> timerProcessIds) {
+  private void onLatestVersionsChanged(StartEventChanges changes) {
     services.definitions().onDeploymentInstalled();
-    suspendedStarts.onLatestVersionsChanged();
-    timerProcessIds.forEach(startTimerTasks::reconcileTimers);
+    suspendedStarts.onStartEventsInstalled(changes.messageStarts());
+    changes.timerProcessIds().forEach(startTimerTasks::reconcileTimers);
   }
 
   /** A new leader can acquire thousands of slot ranges, which share one scan. */

@@ -116,6 +116,37 @@ class StartMessageTest extends EngineFixture {
     cluster.assertNoRecordRemains();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void onlyTheReturnOfAnAwaitedStartEventDelaysADeployment(String fault) {
+    suspendBufferedMessage();
+    injectFault(fault);
+    cluster.runFor(100);
+
+    String start = createNode("startEvent", "start", createMessage("order"));
+    client.deployResource(createProcess("invoice", connectItems(start, createTask("bill"))));
+    assertThat(cluster.partitions).noneMatch(each -> each.engine.isUpdatingStartEvents());
+    deployStartEvent("scan");
+    assertThat(cluster.partitions).noneMatch(each -> each.engine.isUpdatingStartEvents());
+    deployStartEvent("order");
+    assertThat(cluster.partitions).anyMatch(each -> each.engine.isUpdatingStartEvents());
+    cluster.runFor(100);
+
+    assertThat(getRunningNumber()).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "move"})
+  void startEventThatReturnsBeforeTheScanOfAnAcquiredSlotStartsItsMessage(String fault) {
+    suspendBufferedMessage();
+    injectFault(fault);
+
+    deployStartEvent("order");
+    cluster.runFor(100);
+
+    assertThat(getRunningNumber()).isEqualTo("2");
+  }
+
   /** Each publication repeats the matching of its channel. */
   @ParameterizedTest
   @CsvSource({"0, 2", "10000, 3", "30000, 0"})
@@ -217,12 +248,16 @@ class StartMessageTest extends EngineFixture {
   }
 
   private void restoreStartEventBehindBufferedMessage() {
+    suspendBufferedMessage();
+    deployStartEvent("order");
+  }
+
+  private void suspendBufferedMessage() {
     deployStartEvent("order");
     client.publishMessage("order", "k", 0, "{'number':1}");
     client.publishMessage("order", "k", MessageClient.HOUR_MILLIS, "{'number':2}");
     deployStartEvent("stop");
     client.completeJob("work", "{}");
-    deployStartEvent("order");
   }
 
   private void deployStartEvent(String messageName) {

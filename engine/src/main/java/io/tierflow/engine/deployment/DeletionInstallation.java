@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param onPublished receives the result of {@link LatestVersions#applyChanges}
  */
 record DeletionInstallation(
-    DefinitionDeletion deletion, StartEvents restoredEvents, Consumer<List<String>> onPublished)
+    DefinitionDeletion deletion,
+    StartEvents restoredEvents,
+    Consumer<StartEventChanges> onPublished)
     implements Installation {
   @Override
   public int executeStep(int position, Transaction transaction) {
@@ -40,8 +42,8 @@ record DeletionInstallation(
             && latest.getDefinition().getDefinitionKey() == deleted.getDefinitionKey())) {
       LatestVersions.Change change =
           new LatestVersions.Change(processId, findRestored(transaction), restoredEvents);
-      List<String> timerProcessIds = LatestVersions.applyChanges(List.of(change), transaction);
-      transaction.runAfterSuccess(() -> onPublished.accept(timerProcessIds));
+      StartEventChanges changes = LatestVersions.applyChanges(List.of(change), transaction);
+      transaction.runAfterSuccess(() -> onPublished.accept(changes));
     }
     return FINISHED;
   }

@@ -24,14 +24,13 @@ public final class InstallationPlanner {
 
   private final ProcessCache processes;
   private final DeploymentReader reader;
-  private final Consumer<List<String>> onPublished;
+  private final Consumer<StartEventChanges> onPublished;
 
   /**
-   * @param onPublished runs after a step has changed latest versions, with the ids of the changed
-   *     processes that have, or once had, a timer start event
+   * @param onPublished runs after a step has changed latest versions
    */
   public InstallationPlanner(
-      ProcessCache processes, DeploymentReader reader, Consumer<List<String>> onPublished) {
+      ProcessCache processes, DeploymentReader reader, Consumer<StartEventChanges> onPublished) {
     this.reader = reader;
     this.processes = processes;
     this.onPublished = onPublished;

@@ -6,6 +6,7 @@ import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definitions;
+import io.tierflow.engine.definition.MessageStart;
 import io.tierflow.engine.schema.LatestDefinition;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.StartSubscriptions;
@@ -28,6 +29,7 @@ final class LatestVersions {
 
   private final Transaction transaction;
   private final Set<String> processIds = new HashSet<>();
+  private final Set<MessageStart> messageStarts = new HashSet<>();
   private final Map<StartTrigger, List<StartSubscription>> additionsByTrigger =
       new LinkedHashMap<>();
 
@@ -35,8 +37,7 @@ final class LatestVersions {
     this.transaction = transaction;
   }
 
-  /** Returns the ids of the changed processes that have, or once had, a timer start event. */
-  static List<String> applyChanges(List<Change> changes, Transaction transaction) {
+  static StartEventChanges applyChanges(List<Change> changes, Transaction transaction) {
     for (Change change : changes) {
       transaction.prefetchKey(createLatestKey(change));
       transaction.prefetchKey(createTimerKey(change));
@@ -44,10 +45,12 @@ final class LatestVersions {
     LatestVersions versions = new LatestVersions(transaction);
     changes.forEach(versions::replaceLatest);
     versions.writeSubscriptions();
-    return changes.stream()
-        .filter(change -> transaction.get(createTimerKey(change)) != null)
-        .map(Change::processId)
-        .toList();
+    List<String> timerProcessIds =
+        changes.stream()
+            .filter(change -> transaction.get(createTimerKey(change)) != null)
+            .map(Change::processId)
+            .toList();
+    return new StartEventChanges(timerProcessIds, versions.messageStarts);
   }
 
   private void replaceLatest(Change change) {
@@ -79,6 +82,7 @@ final class LatestVersions {
             latest.addStartSignalNames(trigger.name());
           } else {
             latest.addStartMessageNames(trigger.name());
+            messageStarts.add(new MessageStart(change.processId(), trigger.name()));
           }
           getAdditions(trigger)
               .add(

@@ -40,10 +40,10 @@ final class ResourceInstallation implements Installation {
   private final Set<Long> skippedResourceKeys = new HashSet<>();
   private final List<BindingUpdate> bindingUpdates = new ArrayList<>();
   private final Deployment deployment;
-  private final Consumer<List<String>> onPublished;
+  private final Consumer<StartEventChanges> onPublished;
 
   /** {@code onPublished} receives the result of {@link LatestVersions#applyChanges}. */
-  ResourceInstallation(Deployment deployment, Consumer<List<String>> onPublished) {
+  ResourceInstallation(Deployment deployment, Consumer<StartEventChanges> onPublished) {
     this.deployment = deployment;
     this.onPublished = onPublished;
   }
@@ -93,7 +93,7 @@ final class ResourceInstallation implements Installation {
         publications.subList(start, end).stream()
             .filter(publication -> !skippedResourceKeys.contains(publication.resourceKey()))
             .toList();
-    List<String> timerProcessIds =
+    StartEventChanges changes =
         LatestVersions.applyChanges(batch.stream().map(Publication::change).toList(), transaction);
     for (Publication publication : batch) {
       ProcessDefinition definition = requireNonNull(publication.change().definition());
@@ -111,7 +111,7 @@ final class ResourceInstallation implements Installation {
           definition.toByteString());
     }
     new BindingTable(transaction).applyUpdates(bindingUpdates);
-    transaction.runAfterSuccess(() -> onPublished.accept(timerProcessIds));
+    transaction.runAfterSuccess(() -> onPublished.accept(changes));
     return end == publications.size() ? FINISHED : resources.size() + end;
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.definition.MessageStart;
 import io.tierflow.engine.execution.ActionExecutor;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.index.DueIndex;
@@ -17,14 +18,16 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
  * The index of the channels whose next start message waits for no lock, but for its start event,
- * which the latest version of the process lacks. Each installation and each acquired slot makes it
- * look for the events that have returned. An entry is due when its message expires, and then gives
- * way to one for the channel's next message. A resumed start counts from the installation, however
- * late the scan reaches it.
+ * which the latest version of the process lacks. Each acquired slot, and each installation that
+ * adds an awaited event, makes it look for the events that have returned. An entry is due when its
+ * message expires, and then gives way to one for the channel's next message. A resumed start counts
+ * from the installation, however late the scan reaches it.
  */
 public final class SuspendedStarts {
 
@@ -33,6 +36,9 @@ public final class SuspendedStarts {
 
   /** The slots that need a new pass over their entries. */
   private final BitSet unscannedSlots = new BitSet();
+
+  /** Includes the start event of each entry that no pending scan will visit. */
+  private final Set<MessageStart> awaitedStarts = new HashSet<>();
 
   public SuspendedStarts(EngineHost host, ActionExecutor<MessageContext> executor) {
     BiConsumer<Transaction, KeyValue> check =
@@ -57,6 +63,7 @@ public final class SuspendedStarts {
   public void addEntry(
       MessageContext execution, Channel channel, String processId, BufferedMessage message) {
     Transaction transaction = execution.getTransaction();
+    awaitedStarts.add(new MessageStart(processId, channel.getName()));
     // The TTL of a message that is still held may begin at any time.
     long dueMillis =
         message.getExpiryMillis() > execution.getTimeMillis()
@@ -72,8 +79,11 @@ public final class SuspendedStarts {
         SuspendedStart.newBuilder().setChannel(channel.getRef()).setProcessId(processId).build());
   }
 
-  public void onLatestVersionsChanged() {
-    unscannedSlots.set(0, Slots.COUNT);
+  /** The installation's acknowledgement waits for the scan, so only an awaited event causes one. */
+  public void onStartEventsInstalled(Set<MessageStart> installedStarts) {
+    if (awaitedStarts.removeAll(installedStarts)) {
+      unscannedSlots.set(0, Slots.COUNT);
+    }
   }
 
   /** A deployment may have been installed while no owner of a slot served it. */
@@ -101,7 +111,7 @@ public final class SuspendedStarts {
     scanner.onTick();
   }
 
-  private static void resumeIfPossible(MessageContext execution, ByteString key) {
+  private void resumeIfPossible(MessageContext execution, ByteString key) {
     WorkflowState state = execution.getState();
     SuspendedStart entry = state.readRecord(key, SuspendedStart.parser());
     if (entry == null) {
@@ -111,7 +121,9 @@ public final class SuspendedStarts {
     LatestDefinition latest = state.getDefinitions().readLatest(processId);
     boolean hasStartEvent =
         latest.getStartMessageNamesList().contains(entry.getChannel().getName());
-    if (hasStartEvent && latest.getInstalledAtMillis() != 0) {
+    if (!hasStartEvent) {
+      awaitedStarts.add(new MessageStart(processId, entry.getChannel().getName()));
+    } else if (latest.getInstalledAtMillis() != 0) {
       execution
           .getStartLockTransitions()
           .setResumeMillis(processId, execution.toSlotTime(latest.getInstalledAtMillis()));
