@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -327,11 +329,29 @@ public final class ArchiveFiles extends DataFiles {
 
   /** Like {@link #findSuccessorId}, but only the store {@code storeId} can answer 0. */
   public long readSuccessorId(long storeId) throws IOException {
+    if (!store.canBeUnmounted()) {
+      return readSuccessorIdConcurrently(storeId);
+    }
     // A mount can come or go between two calls.
     requireMarker(storeId);
     long successorId = findSuccessorId();
     requireMarker(storeId);
     return successorId;
+  }
+
+  /** A lease counts from the start of its read, so each sequential call shortens it. */
+  private long readSuccessorIdConcurrently(long storeId) throws IOException {
+    FutureTask<Long> fenceRead = new FutureTask<>(this::findSuccessorId);
+    Thread.startVirtualThread(fenceRead);
+    try {
+      requireMarker(storeId);
+      return fenceRead.get();
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new IOException("The read of " + fenceName + " was interrupted", interruption);
+    }
   }
 
   public void writeHeartbeat(PrimaryHeartbeat heartbeat) throws IOException {

@@ -46,4 +46,11 @@ public interface ObjectStore extends AutoCloseable {
 
   @Override
   void close();
+
+  /**
+   * Whether the location can show an empty mount point for one call, and the store for the next.
+   */
+  default boolean canBeUnmounted() {
+    return true;
+  }
 }

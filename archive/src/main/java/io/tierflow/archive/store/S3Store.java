@@ -201,6 +201,11 @@ public final class S3Store implements ObjectStore {
   }
 
   @Override
+  public boolean canBeUnmounted() {
+    return false;
+  }
+
+  @Override
   public void close() {
     client.close();
   }
