@@ -27,6 +27,7 @@ public final class ArchiveClient {
 
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long SLOW_CALL_SECONDS = 20;
+  private static final long UNREADABLE_FILE_NANOS = SECONDS.toNanos(20);
 
   /** Blocking work, which must be safe to repeat. */
   public interface Call<T> {
@@ -43,6 +44,11 @@ public final class ArchiveClient {
   private final Supplier<BackupRepository> repositories;
   private final Map<Call<?>, Exception> failureByCall = new LinkedHashMap<>();
   private final Map<Call<?>, Long> startNanosByCall = new HashMap<>();
+
+  /** Since when the store has answered a listing after each failure of the call. */
+  private final Map<Call<?>, Long> unreadableNanosByCall = new HashMap<>();
+
+  private boolean detectsUnreadableFiles;
   private volatile boolean isClosed;
 
   ArchiveClient(EventLoop loop, Executor pool, Supplier<BackupRepository> repositories) {
@@ -65,6 +71,14 @@ public final class ArchiveClient {
         : failure.getMessage();
   }
 
+  /**
+   * For a client that only reads: a call that keeps failing while the store answers listings is no
+   * outage, and fails permanently with an {@link UnreadableFileException}.
+   */
+  public void detectUnreadableFiles() {
+    detectsUnreadableFiles = true;
+  }
+
   public <T> void callOnce(Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
     submitCall(call, onSuccess, failure -> onFailure.accept(describeFailure(failure)));
   }
@@ -77,31 +91,70 @@ public final class ArchiveClient {
   /** Repeats {@code call} through outages, but passes a permanent failure to {@code onFailure}. */
   public <T> void callUntilAnswered(
       Call<T> call, Consumer<T> onSuccess, Consumer<String> onFailure) {
-    repeatCall(call, onSuccess, onFailure);
+    repeatCall(call, onSuccess, failure -> onFailure.accept(describeFailure(failure)));
+  }
+
+  /** Like {@link #callUntilAnswered}, for a caller that needs the type of the failure. */
+  public void runUntilAnswered(Action action, Runnable onSuccess, Consumer<Exception> onFailure) {
+    repeatCall(toCall(action), _ -> onSuccess.run(), onFailure);
   }
 
   private <T> void repeatCall(
-      Call<T> call, Consumer<T> onSuccess, @Nullable Consumer<String> onPermanentFailure) {
-    submitCall(
-        call,
-        result -> {
-          failureByCall.remove(call);
-          onSuccess.accept(result);
-        },
+      Call<T> call, Consumer<T> onSuccess, @Nullable Consumer<Exception> onPermanentFailure) {
+    Consumer<Exception> onFailure =
         failure -> {
           if (onPermanentFailure != null && isPermanent(failure)) {
-            failureByCall.remove(call);
-            onPermanentFailure.accept(describeFailure(failure));
+            forgetFailure(call);
+            onPermanentFailure.accept(failure);
           } else {
             failureByCall.put(call, failure);
             runLater(RETRY_DELAY_NANOS, () -> repeatCall(call, onSuccess, onPermanentFailure));
           }
+        };
+    submitCall(
+        call,
+        result -> {
+          forgetFailure(call);
+          onSuccess.accept(result);
+        },
+        failure -> {
+          if (detectsUnreadableFiles && !isPermanent(failure)) {
+            classifyFailure(call, failure, onFailure);
+          } else {
+            onFailure.accept(failure);
+          }
         });
   }
 
-  /** An invalid file, or a location that this node's environment cannot open. */
+  private void classifyFailure(Call<?> call, Exception failure, Consumer<Exception> onFailure) {
+    long failureNanos = loop.getMonotonicNanos();
+    failureByCall.putIfAbsent(call, failure);
+    submitCall(
+        toCall(BackupRepository::listBackups),
+        _ -> {
+          long startNanos =
+              unreadableNanosByCall.computeIfAbsent(call, _ -> loop.getMonotonicNanos());
+          onFailure.accept(
+              failureNanos - startNanos >= UNREADABLE_FILE_NANOS
+                  ? new UnreadableFileException(failure)
+                  : failure);
+        },
+        _ -> {
+          unreadableNanosByCall.remove(call);
+          onFailure.accept(failure);
+        });
+  }
+
+  private void forgetFailure(Call<?> call) {
+    failureByCall.remove(call);
+    unreadableNanosByCall.remove(call);
+  }
+
+  /** An invalid or unreadable file, or a location that this node's environment cannot open. */
   private static boolean isPermanent(Exception failure) {
-    return failure instanceof InvalidBackupException || failure instanceof IllegalArgumentException;
+    return failure instanceof InvalidBackupException
+        || failure instanceof UnreadableFileException
+        || failure instanceof IllegalArgumentException;
   }
 
   private <T> void submitCall(Call<T> call, Consumer<T> onSuccess, Consumer<Exception> onFailure) {

@@ -221,6 +221,25 @@ class RestorablePointTest {
     archive.backups.finishRestore(backup);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/deployments-", "-base"})
+  void restoreIsRefusedForAnUnreadableFileButNotForALongOutage(String namePart) {
+    scenario.createRegister();
+    archive.backups.createBackup();
+    SimulatedCluster target = archive.backups.replaceCluster(ONE_NODE);
+    archive.backups.archive.failCalls(name -> name.contains(namePart));
+    ControlResponse start = archive.backups.startRestore("");
+    target.runFor(Duration.ofSeconds(5));
+    archive.backups.archive.failCalls(_ -> true);
+    target.runFor(Duration.ofSeconds(60));
+    assertThat(ArchiveTest.describeOperations(archive.backups)).contains("is unavailable");
+
+    archive.backups.archive.failCalls(name -> name.contains(namePart));
+
+    archive.backups.waitForPhase(start, Restore.Phase.REFUSED);
+    assertThat(archive.getRestore().getFailure()).contains(namePart);
+  }
+
   @Test
   void restoreDoesNotFinishAtATimeWhoseKeysANewClusterUses() {
     archive.backups.createBackup();

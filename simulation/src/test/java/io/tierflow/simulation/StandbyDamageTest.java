@@ -50,6 +50,31 @@ class StandbyDamageTest {
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
   }
 
+  @Test
+  void failoverPassesAnUnreadableObjectWithTheNextBackup() {
+    writeUnreadableValue(2);
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    scenario.runForMillis(30_000);
+    archive.stopPrimary();
+
+    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
+        .isEqualTo(1);
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void failoverWaitsForAnUnreadableObjectThatNoBackupFollows() {
+    writeUnreadableValue(2);
+    archive.stopPrimary();
+    archive.startPromotion(Standby.Promotion.PRIMARY_STOPPED);
+    archive.backups.getCluster().runFor(Duration.ofSeconds(70));
+    standbyStore.failCalls(_ -> false);
+
+    archive.waitForPromotion();
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
   /** Other partitions have passed the object, and no backup follows it. */
   @Test
   @ExpectedFailure(message = "a promotion ends")
@@ -195,6 +220,15 @@ class StandbyDamageTest {
   private void delayPartitions() {
     Set<String> checkedNames = new HashSet<>();
     standbyStore.failCalls(name -> name.endsWith("-log") && !checkedNames.add(name));
+  }
+
+  /** The store fails each read of the log objects that have {@code value}. */
+  private void writeUnreadableValue(int value) {
+    standbyStore.failCalls(name -> name.endsWith("-log"));
+    ArchiveTest.writeValues(archive, instanceKey, value, value);
+    archive.waitForPoint();
+    Set<String> names = Set.copyOf(standbyStore.getContents().keySet());
+    standbyStore.failCalls(name -> name.endsWith("-log") && names.contains(name));
   }
 
   /** Leaves the standby cut off from the store. */

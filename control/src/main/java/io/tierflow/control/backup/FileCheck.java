@@ -2,14 +2,25 @@ package io.tierflow.control.backup;
 
 import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
+import io.tierflow.archive.UnreadableFileException;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
-/** Runs reads of files concurrently and through outages, up to the first invalid file. */
+/**
+ * Runs reads of files concurrently and through outages, up to the first invalid or unreadable file.
+ */
 final class FileCheck {
+  interface Listener {
+    /**
+     * @param problem the first one, or the empty string
+     * @param intactCount the number of reads before it
+     * @param isUnreadable whether the store fails to serve that file, which may be intact
+     */
+    void onEnded(String problem, int intactCount, boolean isUnreadable);
+  }
+
   private final ArchiveClient archive;
   private final List<ArchiveClient.Action> reads;
-  private final ObjIntConsumer<String> onEnded;
+  private final Listener listener;
   private int startedCount;
   private int pendingCount;
 
@@ -17,13 +28,12 @@ final class FileCheck {
   private int endIndex;
 
   private String problem = "";
+  private boolean isUnreadable;
 
-  /** {@code onEnded} gets the first problem, if any, and the number of reads before it. */
-  FileCheck(
-      ArchiveClient archive, List<ArchiveClient.Action> reads, ObjIntConsumer<String> onEnded) {
+  FileCheck(ArchiveClient archive, List<ArchiveClient.Action> reads, Listener listener) {
     this.archive = archive;
     this.reads = reads;
-    this.onEnded = onEnded;
+    this.listener = listener;
     endIndex = reads.size();
   }
 
@@ -31,19 +41,20 @@ final class FileCheck {
     while (startedCount < endIndex && pendingCount < Purpose.CHECK.getThreadCount()) {
       int index = startedCount++;
       pendingCount++;
-      archive.callUntilAnswered(
-          ArchiveClient.toCall(reads.get(index)),
-          _ -> endRead(),
+      archive.runUntilAnswered(
+          reads.get(index),
+          this::endRead,
           failure -> {
             if (index < endIndex) {
               endIndex = index;
-              problem = failure;
+              problem = ArchiveClient.describeFailure(failure);
+              isUnreadable = failure instanceof UnreadableFileException;
             }
             endRead();
           });
     }
     if (pendingCount == 0) {
-      onEnded.accept(problem, endIndex);
+      listener.onEnded(problem, endIndex, isUnreadable);
     }
   }
 

@@ -237,6 +237,7 @@ public final class RestoreCoordinator {
   private void openBackup(Restore restore) {
     ArchiveClient client = context.openArchive(restore.getLocation(), Purpose.LOG);
     archive = client;
+    client.detectUnreadableFiles();
     // Only the first call takes a failure of the store for a wrong location.
     client.callOnce(
         BackupRepository::listBackups, _ -> selectPoint(client, restore), this::refuseRestore);

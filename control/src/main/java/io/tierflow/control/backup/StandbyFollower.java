@@ -82,6 +82,7 @@ final class StandbyFollower {
     this.onBaseReplaced = onBaseReplaced;
     state = context.state();
     archive = context.openArchive(getRestore().getLocation(), Purpose.CHECK);
+    archive.detectUnreadableFiles();
     primaryId = BackupId.parse(getRestore().getBackupId()).orElseThrow().clusterId();
     promotion = new StandbyPromotion(context, getRestore().getLocation(), primaryId);
   }
@@ -173,12 +174,13 @@ final class StandbyFollower {
         progress ->
             followRecords(
                 progress.scan(),
-                (hasAdvanced, blockedSequence) ->
+                (hasAdvanced, blockedSequence, isUnreadable) ->
                     passObstacle(
                         progress,
                         Math.min(stuckSequence, blockedSequence),
                         hasAdvanced,
-                        isLastRead)));
+                        // A promotion does not give up work that the store may still have.
+                        isLastRead && !isUnreadable)));
   }
 
   /** Ends the read, unless a backup leads past the record {@code unloadableSequence}. */
@@ -230,7 +232,7 @@ final class StandbyFollower {
 
   private interface FollowListener {
     /** {@code blockedSequence} is the record that cannot be loaded, or {@link Long#MAX_VALUE}. */
-    void onFollowed(boolean hasAdvanced, long blockedSequence);
+    void onFollowed(boolean hasAdvanced, long blockedSequence, boolean isUnreadable);
   }
 
   /** Reads the objects of the scan's records, and advances the point as far as they are intact. */
@@ -246,7 +248,7 @@ final class StandbyFollower {
     new FileCheck(
             archive,
             reads,
-            (problem, intactCount) -> {
+            (problem, intactCount, isUnreadable) -> {
               long endSequence =
                   problem.isEmpty() ? scan.endSequence() : sequences.get(intactCount);
               String cause = problem.isEmpty() ? scan.obstacle() : problem;
@@ -263,7 +265,8 @@ final class StandbyFollower {
                 RestorePoint.advanceTo(state.editHeader().getRestoreBuilder(), last);
               }
               baseObstacle = cause.isEmpty() ? "" : baseObstacle;
-              listener.onFollowed(last != null, cause.isEmpty() ? Long.MAX_VALUE : endSequence);
+              listener.onFollowed(
+                  last != null, cause.isEmpty() ? Long.MAX_VALUE : endSequence, isUnreadable);
             })
         .startReads();
   }
@@ -280,7 +283,7 @@ final class StandbyFollower {
     new FileCheck(
             archive,
             reads,
-            (problem, intactCount) -> {
+            (problem, intactCount, _) -> {
               if (problem.isEmpty()) {
                 archive.callUntilAnswered(
                     repository -> readReplacement(repository, restore, base),

@@ -20,6 +20,7 @@ final class RestoreCheck {
   RestoreCheck(ArchiveClient archive, Restore restore, List<SlotRange> slots, Runnable onPassed) {
     this.archive = archive;
     this.onPassed = onPassed;
+    archive.detectUnreadableFiles();
     lastSequence = restore.getLastSequence();
     steps = new StepQueue(archive, restore, slots, position, this::verifySteps);
   }
