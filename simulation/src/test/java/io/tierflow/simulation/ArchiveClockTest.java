@@ -8,6 +8,7 @@ import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Standby;
 import io.tierflow.protocol.schema.VersionRange;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
@@ -59,6 +60,31 @@ class ArchiveClockTest {
 
     assertThat(archive.restoreInto(ONE_NODE, pointMillis).getCutMillis()).isEqualTo(pointMillis);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  /** The partitions' calendar time ignores the step for 10 minutes, and so do the points. */
+  @Test
+  @ExpectedFailure(message = "the value at the selected time")
+  void timeSelectsNoLaterWorkAfterAnUnverifiedCorrectionOfALateClock() {
+    Scenario scenario = new Scenario(1, ONE_NODE);
+    scenario.cluster.expectUnverifiedClocks();
+    Machine machine = scenario.cluster.getMachine(0);
+    ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
+    long instanceKey = scenario.createRegister();
+    writeValue(archive.backups, instanceKey, 1);
+    restartWithSkew(List.of(machine), 120_000);
+    scenario.runForMillis(10_000);
+    archive.waitForPoint();
+    long limitMillis = machine.getClock().getSystemMillis();
+    scenario.runForMillis(5_000);
+    writeValue(archive.backups, instanceKey, 2);
+    archive.waitForPoint();
+
+    archive.restoreInto(ONE_NODE, limitMillis);
+
+    assertThat(readValue(archive.backups, instanceKey))
+        .as("the value at the selected time")
+        .isEqualTo(1);
   }
 
   @Test
