@@ -16,6 +16,14 @@
 A message without a TTL takes effect before its answer, so the search should have found that second wait. No order of the calls explains both.
 The second wait can have any key, so every search and correlation in the cluster would have to wait for the unavailable partition, which is the first choice again.
 
-So a fix must either stop calls in healthy partitions, or give up the promise that later calls see all waits of an acknowledged step. The attempt is reverted.
+So without knowing the key in advance, a fix must either stop calls in healthy partitions, or give up the promise that later calls see all waits of an acknowledged step. The attempt is reverted.
 
 **Test.** `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins` is expected to fail.
+
+**Left to try.** An independent test objected to the conclusion. It holds only for a key that cannot be known in advance, and the instance's partition was available when it armed the timer. This proposal is not built:
+
+- When a timer is armed, or an input changes the instance, evaluate the timer's step as a trial. Register the name, key and due time in each key's slot, under the subscription barrier.
+- A publication without a TTL waits only for an overdue registration of its own name and key, as it does for a subscriber in an unavailable partition. That partition's variables cannot change meanwhile.
+- If the trial reads the clock, a random number or another slot's buffered messages, register only the name, with all partitions; for a computed name, all names. Only this fallback delays unrelated keys.
+
+It would cost one cross-slot command per such timer and change of key.

@@ -7,7 +7,7 @@
 **Cause.** The expiry was fixed when the leader executed the request. Neither a late commit nor a retry after a change of leader moved it.
 
 **Fix.** A retry that finds its own message restarts the TTL, also for the waits that have skipped it meanwhile. A leader that would release the answer over 500 ms after the execution sends `INTERRUPTED` instead, so the gateway retries.
-The retry may take half of the TTL, or constantly slow commits would prevent every answer. A client's own repeat with an idempotency key restarts nothing, because its first call may have been answered.
+The retry may take longer, and does not revive every message ([why](retry-revives-expired-message.md)). A client's own repeat with an idempotency key restarts nothing, because its first call may have been answered.
 
 **Cost.** One small object per publication with a TTL, a second transaction after a slow commit, and about 20 bytes per such message with an idempotency key.
 

@@ -9,6 +9,7 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
@@ -206,6 +207,42 @@ class HeldEffectSimulationTest {
     assertThat(scenario.waitForResult(published).isOk()).isTrue();
 
     assertThat(isConsumedByAWait(scenario, "key")).isTrue();
+  }
+
+  @Test
+  void constantlySlowCommitsAnswerAPublicationWithAShortTtl() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(1);
+    // A gradual rise causes no election.
+    for (int step = 0; step < 9; step++) {
+      scenario.network.addFilter((_, _, _) -> 30_000_000);
+      scenario.runForMillis(500);
+    }
+
+    List<CallResult> published =
+        scenario.startCall(
+            leader, Commands.publishMessage("event", "key", 1_000, Commands.createVariables("")));
+    scenario.runForMillis(3_000);
+
+    assertThat(published).singleElement().matches(CallResult::isOk);
+  }
+
+  @Test
+  @ExpectedFailure(message = "consumed after a delayed answer")
+  void ttlStartsAtAnAnswerThatTheNetworkDelays() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    SimulatedNetwork.Filter delay =
+        (_, toNodeId, _) ->
+            toNodeId == gateway.getNodeId() ? 450_000_000 : SimulatedNetwork.Filter.PASS;
+    scenario.network.addFilter(delay);
+    List<CallResult> published =
+        scenario.startCall(
+            gateway, Commands.publishMessage("event", "key", 300, Commands.createVariables("")));
+    assertThat(scenario.waitForResult(published).isOk()).isTrue();
+    scenario.network.removeFilter(delay);
+
+    assertThat(isConsumedByAWait(scenario, "key")).as("consumed after a delayed answer").isTrue();
   }
 
   /** Returns the key of an instance in the partition that does not own {@code correlationKey}. */

@@ -42,14 +42,16 @@ final class MessageCommands {
 
   /**
    * A TTL starts at the answer, so a later answer is replaced by a retry, which restarts the TTL.
-   * That retry tolerates more, or slow commits would prevent every answer.
+   * That retry may take as long as all earlier attempts together. Each replacement thus doubles the
+   * limit, and constantly slow commits cost one retry.
    */
-  static long getMaxAnswerDelayMillis(Request request) {
+  static long getMaxAnswerDelayMillis(Request request, long nowMillis) {
     if (!hasTimeToLive(request) || !request.hasRequestId()) {
       return GatewayCall.NO_EXPIRY;
     }
     long halfMillis = Durations.clampMillis(request.getPublishMessage().getTimeToLiveMillis()) / 2;
-    return Math.max(SlotCommandTimes.TOLERANCE_MILLIS, request.getIsRetry() ? halfMillis : 0);
+    long retryMillis = Math.max(halfMillis, nowMillis - request.getIssuedAtMillis());
+    return Math.max(SlotCommandTimes.TOLERANCE_MILLIS, request.getIsRetry() ? retryMillis : 0);
   }
 
   private static boolean hasTimeToLive(Request request) {

@@ -12,6 +12,7 @@ import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
+import io.tierflow.engine.state.message.ExpiryReversal;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.engine.state.message.MessageLog;
 import io.tierflow.engine.state.message.StartLock;
@@ -91,13 +92,18 @@ public final class Correlator {
     return publishedKey;
   }
 
-  /** Makes the TTL of {@code message} count from now, also for the waits that have skipped it. */
+  /**
+   * Makes the TTL of {@code message} count from now, also for the waits that have skipped it. It
+   * stays expired if the key's state depends on that.
+   */
   public void restartTimeToLive(Channel channel, BufferedMessage message) {
-    if (channel.getUnansweredMessages().isHeld(message)) {
+    long nowMillis = execution.getTimeMillis();
+    if (channel.getUnansweredMessages().isHeld(message)
+        || (message.getExpiryMillis() <= nowMillis
+            && !ExpiryReversal.isPossible(channel, message))) {
       return;
     }
     long position = message.getPosition();
-    long nowMillis = execution.getTimeMillis();
     channel.getLog().restartTimeToLive(position, position + 1, nowMillis);
     long expiryMillis = nowMillis + message.getTimeToLiveMillis();
     for (int index = 0, count = channel.getGroups().loadAndCount(); index < count; index++) {

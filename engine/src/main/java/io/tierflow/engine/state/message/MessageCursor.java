@@ -84,15 +84,31 @@ public final class MessageCursor {
 
   /** Notes the later expiry of the message at {@code position}. Returns false unless skipped. */
   public boolean tryRaiseSkippedExpiry(long position, long expiryMillis) {
-    int index = findRangeIndex(position);
-    if (index == record.skippedRanges.size()
-        || record.skippedRanges.get(index).getStartPosition() > position) {
+    int index = findContainingRangeIndex(position);
+    if (index < 0) {
       return false;
     }
     SkippedRange range = record.skippedRanges.get(index);
     long maxMillis = Math.max(range.getMaxExpiryMillis(), expiryMillis);
     record.skippedRanges.set(index, range.toBuilder().setMaxExpiryMillis(maxMillis).build());
     return true;
+  }
+
+  /** Returns whether one skipped range holds {@code position} and all later messages. */
+  boolean hasSkippedAllFrom(long position) {
+    int index = findContainingRangeIndex(position);
+    return index >= 0
+        && record.skippedRanges.get(index).getEndPosition() == record.getPosition()
+        && channel.getLog().findMessage(record.getPosition()) == null;
+  }
+
+  /** Returns the index of the skipped range that holds {@code position}, or -1. */
+  private int findContainingRangeIndex(long position) {
+    int index = findRangeIndex(position);
+    return index < record.skippedRanges.size()
+            && record.skippedRanges.get(index).getStartPosition() <= position
+        ? index
+        : -1;
   }
 
   private SearchResult searchRange(

@@ -1,0 +1,148 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.MessageClient.HOUR_MILLIS;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway's retry revives an expired message only if that contradicts nothing. */
+class RetriedPublicationTest extends EngineFixture {
+  private static final long TTL_MILLIS = 2_000;
+
+  private final MessageClient messages = new MessageClient(client);
+
+  /** A size of 1,000 bytes gives each message a page. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void messagesThatAllExpiredAreRevivedInOrder(int sizeBytes) {
+    List<Request.Builder> requests =
+        List.of(publishUnanswered(1, sizeBytes, "a"), publishUnanswered(2, sizeBytes, "b"));
+    long key = createReceiverAfterExpiry("k");
+
+    requests.forEach(client::sendAndExpectOk);
+
+    assertThat(messages.getSeenValues(key)).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "elsewhere"})
+  void messageStaysExpiredOnceItsSuccessorIsTaken(String placementKey) {
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
+    long key = createReceiverAfterExpiry(placementKey);
+
+    client.sendAndExpectOk(retry);
+    cluster.runFor(1_000);
+
+    assertThat(messages.getSeenValues(key)).containsExactly(2);
+  }
+
+  @Test
+  void messageStaysExpiredOnceASuccessorOfAnotherNameIsTaken() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(
+                START,
+                createNode(
+                    "eventBasedGateway",
+                    "choice",
+                    "<outgoing>choice-first</outgoing><outgoing>choice-second</outgoing>"),
+                createCatch("first", createMessage("scan")),
+                createTask("received")),
+            connectItems(
+                "choice",
+                createCatch("second", createMessage("stop")),
+                createCatch("third", createMessage("scan")),
+                "received")));
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    client.publishMessage("stop", "k", HOUR_MILLIS, "{}");
+    cluster.nowMillis += 2 * TTL_MILLIS;
+    long key = client.createInstance(PROCESS, "k", "{'key':'k'}");
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("third");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void messageStaysExpiredOnceItsIdIsReused(int sizeBytes) {
+    client.deployResource(MessageClient.createReceiver(PROCESS));
+    Request.Builder retry = publishUnanswered(1, sizeBytes, "id");
+    cluster.nowMillis += 2 * TTL_MILLIS;
+    client.sendAndExpectOk(messages.createRequest("k", 2, TTL_MILLIS, sizeBytes, "id"));
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(messages.createReceiver(PROCESS, "k", "k", 9)))
+        .containsExactly(2);
+  }
+
+  @Test
+  void messageWhoseSkippedRangeIsPurgedIsNotListedAsConsumed() {
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    long key = createReceiverAfterExpiry("k");
+    cluster.runFor(25_000);
+    messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(key)).containsExactly(2);
+    assertThat(messages.listMessages("k")).map(MessageClient::getValue).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "values after the acknowledgement")
+  void waitThatBeganBeforeTheAcknowledgementTakesTheMessage() {
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    long key = createReceiverAfterExpiry("k");
+    messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(key))
+        .as("values after the acknowledgement")
+        .containsExactly(1, 2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs of the second instance")
+  void retriedStartMessageStartsAnInstance() {
+    String start = createNode("startEvent", "start", createMessage("scan"));
+    client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
+    messages.publishRange("k", 0, 1, TTL_MILLIS, 0);
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    cluster.runFor(2 * TTL_MILLIS);
+    client.completeJob(client.activateJob("work"), "{}");
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(client.activateJobs("work")).as("jobs of the second instance").hasSize(1);
+  }
+
+  /** Publishes a message whose answer counts as lost, and returns the gateway's retry. */
+  private Request.Builder publishUnanswered(int value, int sizeBytes, String id) {
+    Request.Builder request = messages.createRequest("k", value, TTL_MILLIS, sizeBytes, id);
+    client.sendAndExpectOk(request);
+    return request.setIsRetry(true);
+  }
+
+  private long createReceiverAfterExpiry(String placementKey) {
+    client.deployResource(MessageClient.createReceiver(PROCESS));
+    cluster.nowMillis += 2 * TTL_MILLIS;
+    return messages.createReceiver(PROCESS, placementKey, "k", 9);
+  }
+}
