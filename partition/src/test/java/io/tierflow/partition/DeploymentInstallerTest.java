@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,21 @@ class DeploymentInstallerTest {
 
     assertThat(readStepLog(fixture, 1)).isEqualTo("ab");
     assertThat(fixture.getReport(1).getDeploymentSequence()).isEqualTo(2);
+  }
+
+  /** The engine updates the start events of a slot that arrives after the acknowledgement. */
+  @Test
+  @ExpectedFailure(message = "installed resources")
+  void theNextDeploymentWaitsForTheStartEventsOfAnAcquiredSlot() {
+    PartitionFixture fixture = new PartitionFixture(1);
+    fixture.publishDeployment(createDeployment(0, "a"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    fixture.isUpdatingStartEvents = true;
+    fixture.publishDeployment(createDeployment(0, "b"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(readStepLog(fixture, 1)).as("installed resources").isEqualTo("a");
   }
 
   @Test

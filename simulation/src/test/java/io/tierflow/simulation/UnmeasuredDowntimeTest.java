@@ -42,6 +42,29 @@ class UnmeasuredDowntimeTest extends TimeTestBase {
     verifyDowntimeCounts(outage, () -> {});
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void movedSlotsKeepAVerifiedCorrection(Outage outage) {
+    startCluster(FeatureLevels.SUPPORTED);
+    correctClocksThatWereAhead();
+    machines.forEach(machine -> machine.getNode().confirmTime());
+    scenario.runForMillis(3_000);
+    // The restart ends the nodes' confirmation.
+    restartWithSkew(Duration.ZERO);
+    addPartitions();
+
+    verifyDowntimeCounts(outage, () -> {});
+  }
+
+  @Test
+  void movedSlotsKeepAStepBackUnverified() {
+    startCluster(FeatureLevels.SUPPORTED);
+    restartWithSkew(ERROR.negated());
+    addPartitions();
+
+    verifyDurationsAcross(() -> interruptCluster(Outage.REBOOT, 5_000), Duration.ofSeconds(70));
+  }
+
   /** The disks and the clocks are those of the next test, if its outage is shorter by the error. */
   @Test
   @ExpectedFailure(message = "delay")
@@ -128,6 +151,11 @@ class UnmeasuredDowntimeTest extends TimeTestBase {
     machines.forEach(machine -> machine.getClock().setSkewMillis(ERROR.toMillis()));
     rebootMachines(0);
     restartWithSkew(Duration.ZERO);
+  }
+
+  private void addPartitions() {
+    scenario.startResize(4);
+    scenario.waitForConvergence();
   }
 
   private void verifyDowntimeCounts(Outage outage, Runnable fault) {

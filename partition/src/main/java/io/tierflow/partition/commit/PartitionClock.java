@@ -282,14 +282,26 @@ public final class PartitionClock {
                 || getMaxAgeMillis(lastChunk) - minAgeMillis <= TOLERANCE_MILLIS));
   }
 
+  /** A calendar time that has reached a verified one is not behind the true time either. */
+  private boolean isVerifiedBySource(HandoffChunk lastChunk) {
+    PartitionHeader source = lastChunk.getSourceHeader();
+    return source.getIsTimeVerified()
+        && counters.timeMillis
+            >= source.getTimeMillis() + getHeaderAgeBoundMillis(lastChunk) - TOLERANCE_MILLIS;
+  }
+
+  /** The source's own measurement also holds if the uptime is of another term. */
+  private long getHeaderAgeBoundMillis(HandoffChunk lastChunk) {
+    return Math.max(lastChunk.getHeaderAgeMillis(), getMaxAgeMillis(lastChunk));
+  }
+
   private long getMaxAgeMillis(HandoffChunk lastChunk) {
     return Math.max(0, lastUptimeMillis - lastChunk.getTargetUptime().getMillis());
   }
 
   /** Returns by how much the source's calendar time is certainly behind this one, or 0. */
   private long measureLagMillis(HandoffChunk lastChunk) {
-    // The source's own measurement also holds if the uptime is of another term.
-    long maxAgeMillis = Math.max(lastChunk.getHeaderAgeMillis(), getMaxAgeMillis(lastChunk));
+    long maxAgeMillis = getHeaderAgeBoundMillis(lastChunk);
     long lagMillis =
         counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() - maxAgeMillis;
     return lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
@@ -314,6 +326,7 @@ public final class PartitionClock {
     }
     hasSlotTimes = true;
     mergeUnverifiedDowntime(source.getUnverifiedDowntime());
+    counters.isTimeVerified |= isVerifiedBySource(lastChunk);
     long differenceMillis =
         isSourceAhead ? leadMillis : Math.clamp(leadMillis, -sourceLagMillis, 0);
     TimeOffsets sourceOffsets = new TimeOffsets(source.getTimeOffsetsList());
