@@ -28,6 +28,8 @@ class ModuleDependencyTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          // That option knows only directories of test classes.
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.tierflow");
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.tierflow.control.history;
 
+import io.tierflow.control.placement.Membership;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.Histories;
@@ -118,7 +119,7 @@ public final class HistoryRules {
         "node " + change.getIndexNodeId() + " is not a member, or is being drained");
     int previousNodeId = state.getHeader().getHistory().getSettings().getIndexNodeId();
     if (settings.getIndexNodeId() != previousNodeId) {
-      checkIndexMove(state, previousNodeId);
+      Membership.checkIndexMove(state, previousNodeId);
     }
     setSettings(state, settings.build());
     if (!Histories.isIndexEnabled(settings.build())) {
@@ -127,17 +128,6 @@ public final class HistoryRules {
         deleteConsumer(state, index);
       }
     }
-  }
-
-  /** Refuses a request that would take the index from {@code nodeId} without its history. */
-  public static void checkIndexMove(ClusterState state, int nodeId) throws RefusalException {
-    Member member = state.findMember(nodeId);
-    requireCondition(
-        Histories.hasRetainingLevel(state.getHeader())
-            || member == null
-            || !Histories.holdsIndex(state.getHeader(), member),
-        "node %d has the index of the searches, which cannot be copied at feature level %d; run 'tierflow upgrade finalize' first, or stop the node to drop the index's history"
-            .formatted(nodeId, state.getHeader().getFeatureLevel()));
   }
 
   private static void deleteConsumer(ClusterState state, int index) {

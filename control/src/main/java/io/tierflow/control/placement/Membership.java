@@ -2,11 +2,11 @@ package io.tierflow.control.placement;
 
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 
-import io.tierflow.control.history.HistoryRules;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.Zones;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
@@ -105,13 +105,25 @@ public final class Membership {
       if (!allowsZoneMajority) {
         checkZones(state, nodeId, remaining);
       }
-      HistoryRules.checkIndexMove(state, nodeId);
+      checkIndexMove(state, nodeId);
     }
     boolean keepsZoneSpread =
         !allowsZoneMajority
             && state.getHeader().getFeatureLevel() >= ZONE_SPREAD_FEATURE_LEVEL
             && (member.getIntent() == Member.Intent.SERVE || member.getKeepsZoneSpread());
     setIntent(state, member.toBuilder().setKeepsZoneSpread(keepsZoneSpread).build(), intent);
+  }
+
+  /** Refuses a request that would take the index from {@code nodeId} without its history. */
+  public static void checkIndexMove(ClusterState state, int nodeId) throws RefusalException {
+    Member member = state.findMember(nodeId);
+    if (!Histories.hasRetainingLevel(state.getHeader())
+        && member != null
+        && Histories.holdsIndex(state.getHeader(), member)) {
+      throw new RefusalException(
+          "node %d has the index of the searches, which cannot be copied at feature level %d; run 'tierflow upgrade finalize' first, or stop the node to drop the index's history"
+              .formatted(nodeId, state.getHeader().getFeatureLevel()));
+    }
   }
 
   /** Returns the state of a member that sends heartbeats. */
