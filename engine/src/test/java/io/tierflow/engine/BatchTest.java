@@ -68,6 +68,7 @@ class BatchTest extends EngineFixture {
         .isEqualTo(laterKey)
         .isNotEqualTo(earlyKey);
     assertThat(createKeyedBatch(2, selectProcess("b"))).isNotIn(earlyKey, laterKey);
+    assertThat(createKeyedBatch(3, selectProcess("a"))).isNotIn(earlyKey, laterKey);
   }
 
   @Test
