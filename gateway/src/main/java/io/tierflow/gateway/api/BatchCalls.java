@@ -3,8 +3,10 @@ package io.tierflow.gateway.api;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.validation.BatchFilterLevels;
 import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.protocol.Batches;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.BatchAnswer;
@@ -29,8 +31,15 @@ public final class BatchCalls {
 
   private final Sender sender;
   private final Consumer<CallResult> callback;
+  private final int featureLevel;
 
+  /** For a cluster at the highest feature level. */
   public BatchCalls(Sender sender, Consumer<CallResult> callback) {
+    this(sender, callback, FeatureLevels.SUPPORTED.getMax());
+  }
+
+  private BatchCalls(Sender sender, Consumer<CallResult> callback, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.sender = sender;
     this.callback = callback;
   }
@@ -51,7 +60,8 @@ public final class BatchCalls {
                   options.isCancelled()),
               onResult);
         },
-        callback);
+        callback,
+        api.getMetadata().getFeatureLevel());
   }
 
   /** With the key 0, the response has all batches. */
@@ -68,6 +78,7 @@ public final class BatchCalls {
    */
   public void createBatch(BatchDefinition definition) {
     BatchRequests.checkDefinition(definition);
+    BatchFilterLevels.checkFilter(definition, featureLevel);
     collectBounds(BatchChange.Creation.newBuilder().setDefinition(definition), new BitSet());
   }
 

@@ -111,9 +111,16 @@ public final class BatchFilters {
               hasDefaultLists));
     }
     filter.takeAlternatives("tenantId").forEach(Checks::checkTenant);
+    List<String> elementStates = filter.takeAlternatives("elementInstanceState");
     Checks.requireCondition(
-        filter.takeAlternatives("elementInstanceState").stream().allMatch("ACTIVE"::equals),
+        elementStates.stream().allMatch("ACTIVE"::equals),
         "filter.elementInstanceState can only be ACTIVE");
+    // An instance has no active element while a listener of its process runs.
+    if (!elementStates.isEmpty()
+        && parsed.getConditionsList().stream()
+            .noneMatch(condition -> condition.getField() == Field.ELEMENT_ID)) {
+      parsed.addConditionsBuilder().setField(Field.ELEMENT_ID).setOperator(Operator.IS_PRESENT);
+    }
     return parsed;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tierflow.gateway.validation.BatchFilterLevels;
 import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.protocol.schema.BatchDefinition;
@@ -75,6 +76,39 @@ class BatchSelectionTest {
                     .setFilter(parseFilter(filter))
                     .build()))
         .isInstanceOf(InvalidRequestException.class);
+  }
+
+  @Test
+  void elementStateRequiresAnActiveElement() {
+    assertThat(parseFilter("{'$or':[{'elementInstanceState':'ACTIVE'}]}"))
+        .isEqualTo(parseFilter("{'$or':[{'elementId':{'$exists':true}}]}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{'errorMessage':{'$exists':false}} | true",
+        "{'$or':[{'errorType':{'$exists':false}}]} | true",
+        "{'elementId':'a','hasElementInstanceIncident':false} | true",
+        "{'elementInstanceState':'ACTIVE'} | true",
+        "{'elementId':{'$neq':'a'}} | true",
+        "{'businessId':{'$neq':'a'}} | true",
+        "{'correlationKey':{'$exists':false}} | true",
+        "{'variables':[{'name':'a','value':{'$like':'1*','$neq':'1'}}]} | true",
+        "{'elementId':'a','elementInstanceState':'ACTIVE','hasIncident':false} | false",
+        "{'elementId':{'$neq':'a'},'hasElementInstanceIncident':true} | false",
+        "{'businessId':{'$neq':'a','$exists':true},'errorMessage':{'$like':'a*'}} | false",
+        "{'variables':[{'name':'a','value':{'$exists':true,'$neq':'1'}}]} | false"
+      },
+      quoteCharacter = '`')
+  void levelFourRefusesWhatAnOldLeaderAppliesDifferently(String filter, boolean isRefused) {
+    BatchDefinition definition =
+        BatchDefinition.newBuilder().setCancel(true).setFilter(parseFilter(filter)).build();
+
+    BatchFilterLevels.checkFilter(definition, 5);
+    Throwable refusal = catchThrowable(() -> BatchFilterLevels.checkFilter(definition, 4));
+    assertThat(refusal instanceof InvalidRequestException).isEqualTo(isRefused);
   }
 
   /** The Java client sends these bytes for an empty {@code in(...)}, and also for an unset one. */
