@@ -52,6 +52,12 @@ final class Coverage {
    * @param isRequired whether to refuse if no instance in the scope has {@code level}
    */
   ObjectNode describeCoverage(Filter scope, Level level, boolean isRequired) throws SQLException {
+    return describeCoverage(scope, Sql.TRUE, level, isRequired);
+  }
+
+  /** An instance that fails {@code stateTest} is not omitted, whatever its level. */
+  private ObjectNode describeCoverage(Filter scope, Sql stateTest, Level level, boolean isRequired)
+      throws SQLException {
     ObjectNode view =
         JsonNodeFactory.instance
             .objectNode()
@@ -61,7 +67,9 @@ final class Coverage {
     ArrayNode omittedIds = view.putArray("omittedProcessDefinitionIds");
     boolean hasLevel = false;
     for (List<@Nullable Object> row :
-        level == Level.INSTANCES ? List.<List<@Nullable Object>>of() : queryLevels(scope)) {
+        level == Level.INSTANCES
+            ? List.<List<@Nullable Object>>of()
+            : queryLevels(scope, stateTest)) {
       hasLevel |= row.get(2) instanceof Long max && max >= level.getNumber();
       if (row.get(1) instanceof Long min && min < level.getNumber()) {
         omittedIds.add((String) row.getFirst());
@@ -72,6 +80,15 @@ final class Coverage {
         "This search needs the history level `%s`, but the instances have a lower one"
             .formatted(level.name().toLowerCase(Locale.ROOT)));
     return view;
+  }
+
+  /** Returns the property {@code index} of a search for {@code entity}. */
+  ObjectNode describeSearchCoverage(Entity entity, Filter filter) throws SQLException {
+    Sql stateTest =
+        entity == Entity.PROCESS_INSTANCE
+            ? filter.selectConditions(condition -> condition.readsOnly(Set.of(Column.STATE)))
+            : Sql.TRUE;
+    return describeCoverage(filter, stateTest, filter.level(), true);
   }
 
   IndexSummary createSummary(List<IndexSummary.ProcessCounts> processes) {
@@ -97,8 +114,12 @@ final class Coverage {
     return requireNonNull(Field.formatTime(status.getValue(Column.RESOLVED_TIME)));
   }
 
-  /** Returns each process id with the lowest and the highest level of its instances. */
-  private List<List<@Nullable Object>> queryLevels(Filter scope) throws SQLException {
+  /**
+   * Returns each process id with the lowest level of its instances that pass {@code stateTest}, and
+   * the highest level of all.
+   */
+  private List<List<@Nullable Object>> queryLevels(Filter scope, Sql stateTest)
+      throws SQLException {
     Set<Column> keyOnly = Set.of(Column.INSTANCE_KEY);
     Sql instances =
         scope.conditions().stream().anyMatch(condition -> keyOnly.equals(condition.columns()))
@@ -112,7 +133,7 @@ final class Coverage {
                     condition -> condition.readsOnly(Set.of(Column.DEFINITION_KEY))));
     return session.queryValues(
         formatSql(
-            "SELECT process_id, min(level), max(level) FROM (SELECT definition_key, level FROM %s) AS scope JOIN %s USING (definition_key) GROUP BY process_id ORDER BY process_id",
-            instances, Table.DEFINITION));
+            "SELECT process_id, min(selected_level), max(level) FROM (SELECT definition_key, level, CASE WHEN %s THEN level END AS selected_level FROM %s) AS scope JOIN %s USING (definition_key) GROUP BY process_id ORDER BY process_id",
+            stateTest, instances, Table.DEFINITION));
   }
 }

@@ -102,7 +102,7 @@ public final class Searches {
     request.rejectUnreadValues();
     return runInSnapshot((session, coverage) -> {
       Planner planner = new Planner(database, session, fewRowCount);
-      ObjectNode index = coverage.describeCoverage(filter, filter.level(), true);
+      ObjectNode index = coverage.describeSearchCoverage(entity, filter);
       Filter resolved = planner.resolveTokenSets(filter);
       long totalCount = new Totals(planner).countItems(entity, resolved);
       return pages.readPage(planner, resolved, totalCount).set("index", index);

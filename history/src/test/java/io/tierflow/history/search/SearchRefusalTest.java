@@ -156,6 +156,19 @@ class SearchRefusalTest {
   }
 
   @Test
+  void omitsNoInstanceOfAStateThatTheFilterExcludes() {
+    for (JsonNode instance : lowest.model().findItems(Entity.PROCESS_INSTANCE, _ -> true)) {
+      String request =
+          "{'filter': {'processInstanceKey': %s, 'state': {'$neq': %s}, 'variables': [{'name': 'a', 'value': '1'}]}}"
+              .formatted(instance.get(INSTANCE_KEY), instance.get("state"));
+      assertThat(
+              runSearch(lowest, Entity.PROCESS_INSTANCE, request)
+                  .at("/index/omittedProcessDefinitionIds"))
+          .isEmpty();
+    }
+  }
+
+  @Test
   void describesTheCoverageOfAnAnswer() {
     JsonNode index = lowest.searches().countDefinitionElements(1, new byte[0]).get("index");
     assertThat(index.toString().replace('"', '\''))
