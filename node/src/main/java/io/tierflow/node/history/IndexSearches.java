@@ -78,7 +78,7 @@ record IndexSearches(
     private final SearchQuery query;
     private final Consumer<SearchAnswer> callback;
     private final long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    private final long requiredCheckpoint = freshness.getCheckpoint();
+    private final long startMillis = freshness.getMonotonicMillis();
     private volatile boolean isSlotRefreshed;
     private boolean hasRequiredEvents;
     private long retryMillis = MIN_RETRY_MILLIS;
@@ -136,7 +136,7 @@ record IndexSearches(
       } else {
         freshness.requireCurrentIndex(position);
       }
-      hasRequiredEvents |= position.cursor().getCheckpoint() >= requiredCheckpoint;
+      hasRequiredEvents |= freshness.hasEventsUntil(position, startMillis);
     }
 
     private boolean needsEnd() {

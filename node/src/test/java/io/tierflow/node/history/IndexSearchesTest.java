@@ -161,6 +161,21 @@ class IndexSearchesTest {
     assertThat(answer.get(1, MINUTES).getStatus()).isEqualTo(NOT_FOUND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkpointFromBeforeAPauseDeniesNoKey(boolean receivesOldMetadata) throws Exception {
+    elapsedMillis += 15_000;
+    metadata.setCheckpoint(11).setCheckpointTimeMillis(1_005_000);
+    writeEvents();
+    var answer = submitQuery(Kind.GET_ITEM, KEY + 1, Duration.ofMillis(900));
+    if (receivesOldMetadata) {
+      elapsedMillis += 10;
+      freshness.onMetadata(metadata.build());
+    }
+
+    assertThat(answer.get(1, MINUTES).getStatus()).isEqualTo(UNAVAILABLE);
+  }
+
   @Test
   void waitsForAnEndThatTheEngineRecordsLater() throws Exception {
     refresher = Runnable::run;
