@@ -205,6 +205,7 @@ final class ControlLeader {
             .setUsableBytes(heartbeat.getUsableBytes())
             .setTotalBytes(heartbeat.getTotalBytes())
             .build());
+    statistics.putHealth(nodeId, heartbeat.getHealth());
     if (members.onHeartbeat(nodeId, heartbeat)) {
       planReplicas();
     }

@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.InitClusterResponse;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.runtime.FreshnessToken;
@@ -192,6 +193,11 @@ public final class ControlPlane {
    */
   public void setReplicaStorageStalled(boolean isStalled) {
     heartbeats.setReplicaStorageStalled(isStalled);
+  }
+
+  /** The control leader balances the leaderships over the healthy nodes. */
+  public void setHealth(NodeHealth health) {
+    heartbeats.setHealth(health);
   }
 
   /** All replicas have caught up, so from now on only a disk that knows this process is current. */

@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MoveReport;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RestoreReport;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
@@ -27,6 +28,7 @@ final class HeartbeatSender {
   private static final long INTERVAL_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 200;
   private static final long COALESCE_MILLIS = 10;
+  private static final int HEALTH_FEATURE_LEVEL = 5;
 
   /**
    * @param purgeRound the round that had begun when the group's previous report arrived. A report
@@ -44,6 +46,7 @@ final class HeartbeatSender {
   private boolean awaitingAnswer;
   private boolean isSuspended;
   private boolean isReplicaStorageStalled;
+  private NodeHealth health = NodeHealth.HEALTHY;
 
   HeartbeatSender(ControlChannel channel, MetadataCopy copy, Member localMember) {
     this.channel = channel;
@@ -65,6 +68,10 @@ final class HeartbeatSender {
 
   void setReplicaStorageStalled(boolean isStalled) {
     isReplicaStorageStalled = isStalled;
+  }
+
+  void setHealth(NodeHealth newHealth) {
+    health = newHealth;
   }
 
   void setDiskNearlyFull(boolean isNearlyFull) {
@@ -157,6 +164,9 @@ final class HeartbeatSender {
             .clone()
             .setMetadataIndex(copy.getNewest().getIndex())
             .setIsDiskStalled(isReplicaStorageStalled || copy.isSaveStalled());
+    if (copy.getNewest().getFeatureLevel() >= HEALTH_FEATURE_LEVEL) {
+      heartbeat.setHealth(health);
+    }
     for (Entry entry : entryByGroup.values()) {
       heartbeat.addReportsBuilder().setReport(entry.report()).setPurgeRound(entry.purgeRound());
     }

@@ -1,6 +1,7 @@
 package io.tierflow.control.placement;
 
 import io.tierflow.control.placement.ReplicaLayout.Node;
+import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.ArrayDeque;
@@ -13,22 +14,45 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Evens out the preferred leaders. Each step takes one leadership from a node and gives one to a
- * node that has at least two fewer, if necessary along a chain of partitions. The sum of the
- * squared counts falls with each step, so the steps cannot cycle.
+ * Evens out the leaderships of the nodes that can lead. A node's count includes the partitions that
+ * it has inherited from a preferred leader that is down, cold or slow, because the busiest leader
+ * limits the whole cluster.
+ *
+ * <p>Each step takes one leadership from a node and gives one to a node that has at least two
+ * fewer, if necessary along a chain of partitions. The sum of the squared counts falls with each
+ * step, so the steps end until a node's state or health changes. See journal/leader-balance.md.
  */
 final class LeaderBalancer {
+  /**
+   * Inherited leaderships return by themselves, which undoes a step that they have caused. Such a
+   * step is taken only if the receiver's count stays within this share of the sender's.
+   */
+  private static final double MAX_TEMPORARY_COUNT_RATIO = 0.75;
+
   private record Transfer(Node from, int partitionId, ReplicaId to) {}
 
-  private LeaderBalancer() {}
+  private final ReplicaLayout layout;
+  private final Predicate<Node> canLead;
+  private final Predicate<Group> isMovable;
+  private final Map<Integer, List<Integer>> inheritedIdsByNodeId = new HashMap<>();
+
+  private LeaderBalancer(
+      ReplicaLayout layout, Predicate<Node> canLead, Predicate<Group> isMovable) {
+    this.layout = layout;
+    this.canLead = canLead;
+    this.isMovable = isMovable;
+  }
 
   /** Balances fully, by reordering only the partitions from {@code firstId} on, before they run. */
   static void balanceNewPartitions(ReplicaLayout layout, int firstId) {
-    balanceLeaders(layout, group -> group.getGroupId() >= firstId, Integer.MAX_VALUE);
+    Predicate<Group> isNew = group -> group.getGroupId() >= firstId;
+    new LeaderBalancer(layout, Node::isAvailable, isNew).runSteps(Integer.MAX_VALUE);
+    SuccessorBalancer.balanceSuccessors(layout, isNew);
     for (Group group : layout.state.getLivePartitions()) {
-      if (group.getGroupId() >= firstId) {
+      if (isNew.test(group)) {
         layout.state.putGroup(
             group.toBuilder()
                 .setInitial(group.getTarget())
@@ -38,33 +62,78 @@ final class LeaderBalancer {
     }
   }
 
-  static void balanceLeaders(ReplicaLayout layout, Predicate<Group> isMovable, int maxStepCount) {
+  /** Takes no step while a node may have failed, or has not reported its health. */
+  static void balanceLeaders(ReplicaLayout layout, int maxStepCount) {
+    Predicate<Group> isMovable =
+        group ->
+            layout.isHealthy(group) || (Groups.isSettled(group) && layout.state.hasLeader(group));
+    if (!layout.hasSuspectedNode()
+        && new LeaderBalancer(layout, layout::canLead, isMovable).runSteps(maxStepCount)) {
+      SuccessorBalancer.balanceSuccessors(layout, layout::isHealthy);
+    }
+  }
+
+  /** Returns whether no step remains. */
+  private boolean runSteps(int maxStepCount) {
+    findInheritedPartitions();
     for (int step = 0; step < maxStepCount; step++) {
-      List<Transfer> chain = findChain(layout, isMovable);
+      List<Transfer> chain = findChain();
       if (chain.isEmpty()) {
-        SuccessorBalancer.balanceSuccessors(layout, isMovable);
-        return;
+        return true;
       }
       for (Transfer transfer : chain) {
         layout.setPreferredLeader(layout.state.getGroup(transfer.partitionId()), transfer.to());
+        getInheritedIds(transfer.from()).remove((Integer) transfer.partitionId());
+      }
+    }
+    return false;
+  }
+
+  private void findInheritedPartitions() {
+    for (Group group : layout.state.getLivePartitions()) {
+      if (!canLead.test(layout.getNode(group.getTarget().getReplicas(0)))
+          && layout.state.hasLeader(group)) {
+        inheritedIdsByNodeId
+            .computeIfAbsent(group.getLeaderNodeId(), _ -> new ArrayList<>())
+            .add(group.getGroupId());
       }
     }
   }
 
+  private List<Integer> getInheritedIds(Node node) {
+    return inheritedIdsByNodeId.computeIfAbsent(node.getId(), _ -> new ArrayList<>());
+  }
+
+  private int countLeaderships(Node node) {
+    return node.getLeaderCount() + getInheritedIds(node).size();
+  }
+
+  /** Returns the highest count that a node may have to receive a leadership from {@code sender}. */
+  private int getMaxReceiverCount(Node sender) {
+    int count = countLeaderships(sender);
+    return getInheritedIds(sender).isEmpty()
+        ? count - 2
+        : (int) (MAX_TEMPORARY_COUNT_RATIO * count) - 1;
+  }
+
   /**
-   * Searches breadth-first from each node, busiest first. A node that an earlier search reached
-   * leads to no node that is idle enough for a later one, so no node is visited twice.
+   * Searches breadth-first from each node, in the order of their limits. A node that an earlier
+   * search reached leads to no node that is idle enough for a later one, so none is visited twice.
    */
-  private static List<Transfer> findChain(ReplicaLayout layout, Predicate<Group> isMovable) {
-    List<Node> nodes = new ArrayList<>(layout.getAvailableNodes());
-    nodes.sort(Comparator.comparingInt(Node::getLeaderCount).reversed());
+  private List<Transfer> findChain() {
+    List<Node> nodes =
+        layout.getAvailableNodes().stream()
+            .filter(canLead)
+            .sorted(Comparator.comparingInt(this::getMaxReceiverCount).reversed())
+            .toList();
+    int minCount = nodes.stream().mapToInt(this::countLeaderships).min().orElse(0);
     Set<Integer> visitedIds = new HashSet<>();
     for (Node start : nodes) {
-      if (start.getLeaderCount() - nodes.getLast().getLeaderCount() < 2) {
+      if (getMaxReceiverCount(start) < minCount) {
         break;
       }
       if (visitedIds.add(start.getId())) {
-        List<Transfer> chain = searchFrom(start, layout, isMovable, visitedIds);
+        List<Transfer> chain = searchFrom(start, visitedIds);
         if (!chain.isEmpty()) {
           return chain;
         }
@@ -73,19 +142,18 @@ final class LeaderBalancer {
     return List.of();
   }
 
-  private static List<Transfer> searchFrom(
-      Node start, ReplicaLayout layout, Predicate<Group> isMovable, Set<Integer> visitedIds) {
+  private List<Transfer> searchFrom(Node start, Set<Integer> visitedIds) {
     Map<Integer, Transfer> transferByReceiver = new HashMap<>();
     Deque<Node> queue = new ArrayDeque<>(List.of(start));
     while (!queue.isEmpty()) {
       Node from = queue.remove();
-      for (Transfer transfer : listTransfers(from, layout, isMovable)) {
+      for (Transfer transfer : listTransfers(from)) {
         Node to = layout.getNode(transfer.to());
-        if (!to.isAvailable() || !visitedIds.add(to.getId())) {
+        if (!canLead.test(to) || !visitedIds.add(to.getId())) {
           continue;
         }
         transferByReceiver.put(to.getId(), transfer);
-        if (to.getLeaderCount() <= start.getLeaderCount() - 2) {
+        if (countLeaderships(to) <= getMaxReceiverCount(start)) {
           List<Transfer> chain = new ArrayList<>();
           for (Transfer link = transfer;
               link != null;
@@ -100,9 +168,9 @@ final class LeaderBalancer {
     return List.of();
   }
 
-  private static List<Transfer> listTransfers(
-      Node from, ReplicaLayout layout, Predicate<Group> isMovable) {
-    return from.ledPartitionIds.stream()
+  /** Inherited partitions come last, so that an absent node usually keeps its first ranks. */
+  private List<Transfer> listTransfers(Node from) {
+    return Stream.concat(from.ledPartitionIds.stream(), getInheritedIds(from).stream())
         .map(layout.state::getGroup)
         .filter(isMovable)
         .flatMap(group ->

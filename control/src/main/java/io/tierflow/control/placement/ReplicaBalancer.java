@@ -14,7 +14,7 @@ import java.util.Map;
 /**
  * Spreads replicas over zones, then over nodes, then balances the preferred leaders. A replica move
  * lowers either the number of same-zone pairs, or at an equal number the sum of the squared replica
- * counts, so moves cannot cycle. Nodes that are down keep their replicas and their ranks.
+ * counts, so moves cannot cycle. Nodes that are down keep their replicas.
  */
 final class ReplicaBalancer {
   private static final int MAX_INCOMING_PER_NODE = 2;
@@ -46,7 +46,7 @@ final class ReplicaBalancer {
     }
     // Replica moves change the leader counts, so earlier transfers could be in vain.
     if (changeCount == 0) {
-      LeaderBalancer.balanceLeaders(layout, layout::isHealthy, maxChangeCount);
+      LeaderBalancer.balanceLeaders(layout, maxChangeCount);
     }
   }
 

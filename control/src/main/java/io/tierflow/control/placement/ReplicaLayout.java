@@ -10,6 +10,7 @@ import io.tierflow.control.state.Zones;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.ArrayList;
@@ -91,6 +92,15 @@ final class ReplicaLayout {
 
   List<Node> getAvailableNodes() {
     return availableNodes;
+  }
+
+  /** Returns whether a leader would hand over to {@code node} if it were the preferred leader. */
+  boolean canLead(Node node) {
+    return node.isAvailable() && statistics.getHealth(node.getId()) == NodeHealth.HEALTHY;
+  }
+
+  boolean hasSuspectedNode() {
+    return availableNodes.stream().anyMatch(node -> statistics.isSuspected(node.getId()));
   }
 
   /** A member is deleted only when no target names it. */

@@ -3,6 +3,7 @@ package io.tierflow.control.state;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlStatus;
 import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.NodeHealth;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ public final class ClusterStatistics {
 
   private final Map<Integer, GroupReport> reportByGroup = new TreeMap<>();
   private final Map<Integer, ControlStatus.Disk> diskByNode = new TreeMap<>();
+  private final Map<Integer, NodeHealth> healthByNode = new TreeMap<>();
   private Set<Integer> suspectedNodeIds = Set.of();
 
   /** Returns false, and keeps the stored report, if that is newer by term and sequence. */
@@ -43,6 +45,15 @@ public final class ClusterStatistics {
 
   public boolean isSuspected(int nodeId) {
     return suspectedNodeIds.contains(nodeId);
+  }
+
+  public void putHealth(int nodeId, NodeHealth health) {
+    healthByNode.put(nodeId, health);
+  }
+
+  /** Returns {@link NodeHealth#HEALTHY} if the node has not reported. */
+  public NodeHealth getHealth(int nodeId) {
+    return healthByNode.getOrDefault(nodeId, NodeHealth.HEALTHY);
   }
 
   public void putDisk(ControlStatus.Disk disk) {

@@ -27,6 +27,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.protocol.schema.Traffic;
@@ -140,7 +141,8 @@ public final class NodeCore implements Network.Listener {
     replicaLoops =
         new ReplicaLoops(context.nodeId(), List.copyOf(loops), disk.log().getRecoveredGroupIds());
     clusterHealth = new ClusterHealthTracker(context);
-    healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
+    healthMonitor =
+        new HealthMonitor(context, settings.health(), replicaLoops, this::onHealthChanged);
     diskId = disk.log().getDiskId();
     maxFeatureLevel = settings.getFeatureLevels().getMax();
     statusCollector = new StatusCollector(context, control, this::getMetadata);
@@ -396,6 +398,11 @@ public final class NodeCore implements Network.Listener {
                     .build())
             .toList();
     replicaLoops.runOnPartitionLoops(loop -> hints.forEach(loop.getPartitions()::onLeaderHint));
+  }
+
+  private void onHealthChanged(NodeHealth health) {
+    replicaLoops.setHealth(health);
+    control.setHealth(health);
   }
 
   private void onLeaderHint(LeaderHint hint) {

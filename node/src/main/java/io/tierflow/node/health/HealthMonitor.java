@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,13 +36,12 @@ public final class HealthMonitor {
      * {@code callback}, on the main loop.
      */
     void collectSyncDelay(LongConsumer callback);
-
-    void setHealth(NodeHealth health);
   }
 
   private final LoopContext context;
   private final HealthSettings settings;
   private final Replicas replicas;
+  private final Consumer<NodeHealth> healthListener;
   private final HealthPolicy policy;
   private final DelayAverage localDelay;
   private final Map<Integer, PeerLink> linksByNodeId = new TreeMap<>();
@@ -53,10 +53,15 @@ public final class HealthMonitor {
   private long collectionStartNanos;
   private long localSampleNanos;
 
-  public HealthMonitor(LoopContext context, HealthSettings settings, Replicas replicas) {
+  public HealthMonitor(
+      LoopContext context,
+      HealthSettings settings,
+      Replicas replicas,
+      Consumer<NodeHealth> healthListener) {
     this.context = context;
     this.settings = settings;
     this.replicas = replicas;
+    this.healthListener = healthListener;
     policy = new HealthPolicy(settings);
     localDelay = new DelayAverage(settings);
   }
@@ -162,7 +167,7 @@ public final class HealthMonitor {
           TimeUnit.NANOSECONDS.toMillis(delayNanos),
           TimeUnit.NANOSECONDS.toMillis(localDelay.getNanos()));
       health = newHealth;
-      replicas.setHealth(newHealth);
+      healthListener.accept(newHealth);
     }
   }
 }

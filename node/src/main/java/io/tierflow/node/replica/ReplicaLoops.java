@@ -162,7 +162,6 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
         delays -> callback.accept(Collections.max(delays)));
   }
 
-  @Override
   public void setHealth(NodeHealth health) {
     runOnAll(loop -> loop.getReplicas().setHealth(health));
   }
