@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -37,7 +38,7 @@ final class LeaderBalancer {
   private final ReplicaLayout layout;
   private final Predicate<Node> canLead;
   private final Predicate<Group> isMovable;
-  private final Map<Integer, List<Integer>> inheritedIdsByNodeId = new HashMap<>();
+  private final Map<Integer, Set<Integer>> inheritedIdsByNodeId = new HashMap<>();
 
   private LeaderBalancer(
       ReplicaLayout layout, Predicate<Node> canLead, Predicate<Group> isMovable) {
@@ -83,7 +84,7 @@ final class LeaderBalancer {
       }
       for (Transfer transfer : chain) {
         layout.setPreferredLeader(layout.state.getGroup(transfer.partitionId()), transfer.to());
-        getInheritedIds(transfer.from()).remove((Integer) transfer.partitionId());
+        getInheritedIds(transfer.from()).remove(transfer.partitionId());
       }
     }
     return false;
@@ -94,14 +95,14 @@ final class LeaderBalancer {
       if (!canLead.test(layout.getNode(group.getTarget().getReplicas(0)))
           && layout.state.hasLeader(group)) {
         inheritedIdsByNodeId
-            .computeIfAbsent(group.getLeaderNodeId(), _ -> new ArrayList<>())
+            .computeIfAbsent(group.getLeaderNodeId(), _ -> new TreeSet<>())
             .add(group.getGroupId());
       }
     }
   }
 
-  private List<Integer> getInheritedIds(Node node) {
-    return inheritedIdsByNodeId.computeIfAbsent(node.getId(), _ -> new ArrayList<>());
+  private Set<Integer> getInheritedIds(Node node) {
+    return inheritedIdsByNodeId.computeIfAbsent(node.getId(), _ -> new TreeSet<>());
   }
 
   private int countLeaderships(Node node) {
