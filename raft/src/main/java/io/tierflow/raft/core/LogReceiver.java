@@ -124,10 +124,15 @@ final class LogReceiver {
         .setBacklogged(isBacklogged());
   }
 
-  /** Synced but uncommitted entries are no backlog: only further entries can commit them. */
+  /**
+   * Synced but uncommitted entries are no backlog: only further entries can commit them. Nor are
+   * those that an intact store replays after a restart: they take no memory, and a group that needs
+   * this replica would stall until the replay ends.
+   */
   private boolean isBacklogged() {
-    long entryCount =
-        log.getCommitIndex() - log.getAppliedIndex() + log.getLastIndex() - log.getDurableIndex();
+    long replayCount = replica.storeHealth == StoreHealth.INTACT ? log.countEntriesToReplay() : 0;
+    long unappliedCount = log.getCommitIndex() - log.getAppliedIndex() - replayCount;
+    long entryCount = unappliedCount + log.getLastIndex() - log.getDurableIndex();
     return entryCount > MAX_BACKLOG_ENTRIES
         || replica.conditions.isMemoryExhausted()
         || (entryCount > 0 && replica.exceedsUnappliedBytes(MAX_BACKLOG_BYTES));

@@ -235,8 +235,8 @@ public final class RaftCore {
       leader.onTick().ifPresent(reason -> resignLeadership(leader, reason));
     } else {
       election.onTick();
-      if (replica.storeHealth != StoreHealth.INTACT) {
-        // One disk can damage all replicas of a node, whose backlogs would exceed its heap.
+      if (replica.storeHealth != StoreHealth.INTACT || log.countEntriesToReplay() > 0) {
+        // A disk's damage or a restart delays all replicas, whose backlogs would exceed the heap.
         log.evictCommittedEntries();
       }
     }

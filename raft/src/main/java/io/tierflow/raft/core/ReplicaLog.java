@@ -23,6 +23,10 @@ public final class ReplicaLog {
   private final GroupLog log;
   private final EntryCache cache = new EntryCache();
   private final ConfigurationHistory configurations = new ConfigurationHistory();
+
+  /** The last index at the replica's start. */
+  private final long recoveredIndex;
+
   private HardState hardState;
   private long commitIndex;
   private long durableIndex;
@@ -51,6 +55,7 @@ public final class ReplicaLog {
     hardState = requireNonNull(log.getHardState());
     durableIndex = log.getLastIndex();
     alignWithStore(applied);
+    recoveredIndex = log.getLastIndex();
     advanceCommitIndex(Math.min(hardState.getCommitIndex(), log.getLastIndex()));
     // If the log was discarded, the saved index must not apply to the entries that replace it.
     saveCommitIndex();
@@ -194,6 +199,11 @@ public final class ReplicaLog {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns how many committed entries from before the replica's start are not applied yet. */
+  long countEntriesToReplay() {
+    return Math.max(0, Math.min(recoveredIndex, commitIndex) - appliedIndex);
   }
 
   void advanceAppliedIndex(long index, long maxCacheBytes) {

@@ -47,6 +47,37 @@ class ReplicaMemoryTest {
     cluster.verifyStores();
   }
 
+  @Test
+  void restartedFollowerAcknowledgesEntriesWhileItReplaysItsLog() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.keepsTokens = true;
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    cluster.setLoadEnabled(false);
+    TestNode leader = cluster.getNode(0);
+    for (int round = 0; round < 300; round++) {
+      leader.executeTask(() -> {
+        for (int count = 0; count < 100; count++) {
+          cluster.getGroup().proposeWrite(leader.sessionsByGroupId.get(0), 10);
+        }
+      });
+      cluster.runForMillis(5);
+    }
+    cluster.runForMillis(500);
+    long lastIndex = leader.getStatus().lastIndex();
+    TestNode follower = cluster.getNode(1);
+    // Small reads make the replay slow.
+    follower.memoryFactory = () -> new ReplicaMemory(2_000);
+
+    cluster.getNode(2).killProcess();
+    follower.restartProcess();
+    cluster.setLoadEnabled(true);
+    cluster.waitUntil("a commit", () -> leader.getStatus().commitIndex() > lastIndex + 10);
+
+    assertThat(lastIndex - follower.getStatus().appliedIndex()).isGreaterThan(20_000);
+    cluster.getNode(2).start();
+    cluster.verifyStores();
+  }
+
   private static long computeCachedBytes(TestNode node) {
     return node.host.getReplicas().stream()
         .map(Replica::getLog)
