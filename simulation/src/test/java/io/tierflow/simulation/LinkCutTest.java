@@ -3,6 +3,12 @@ package io.tierflow.simulation;
 import static io.tierflow.simulation.Scenario.CONTROL_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.Appender;
+import ch.qos.logback.core.AppenderBase;
+import io.tierflow.node.relay.RelayNetwork;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -15,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.LoggerFactory;
 
 /** The link between the control leader and one other node is cut, and is never healed. */
 @Tag("simulation")
@@ -167,6 +174,44 @@ class LinkCutTest {
     relayIds.clear();
     scenario.writeRegister(gateway, registerKey, 3);
     assertThat(relayIds).isEmpty();
+  }
+
+  @Test
+  void onlyALastingCutIsLogged() {
+    Scenario scenario = new Scenario(1, 5, 1);
+    Machine restarted = scenario.getFollowers(CONTROL_GROUP_ID).getFirst();
+    int slowNodeId = scenario.getLeader(CONTROL_GROUP_ID).getNodeId();
+    Thread testThread = Thread.currentThread();
+    List<String> lines = new ArrayList<>();
+    Appender<ILoggingEvent> appender =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            if (Thread.currentThread().equals(testThread) && event.getLevel() == Level.WARN) {
+              lines.add(event.getFormattedMessage());
+            }
+          }
+        };
+    Logger logger = (Logger) LoggerFactory.getLogger(RelayNetwork.class);
+    appender.start();
+    logger.addAppender(appender);
+    try {
+      restarted.stop(Termination.KILL);
+      scenario.runForMillis(3_000);
+      // One connection takes longer than the others, as it does on a cold node.
+      scenario.network.setLinkCut(restarted.getNodeId(), slowNodeId, true);
+      restarted.start();
+      scenario.runForMillis(900);
+      scenario.network.healLinks();
+      scenario.runForMillis(3_000);
+      assertThat(lines).isEmpty();
+
+      scenario.network.setLinkCut(restarted.getNodeId(), slowNodeId, true);
+      scenario.runForMillis(5_000);
+      assertThat(lines).hasSize(2).allMatch(line -> line.contains("is cut"));
+    } finally {
+      logger.detachAppender(appender);
+    }
   }
 
   /** The replayed requests would be answered, unlike the Raft messages of an old process. */

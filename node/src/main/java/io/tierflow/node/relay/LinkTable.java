@@ -1,5 +1,7 @@
 package io.tierflow.node.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.protocol.schema.LinkReport;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +28,9 @@ final class LinkTable {
 
     /** Counts the ticks since the peer last reported that it hears this node. */
     long unconfirmedTickCount;
+
+    /** Counts the ticks in which a relay has reached the peer, and this link has not. */
+    long routedTickCount;
 
     boolean isHeard;
 
@@ -92,6 +97,22 @@ final class LinkTable {
       }
     });
     return report;
+  }
+
+  /**
+   * Returns true once the route has lasted for the timeout. Until then the peer may just have
+   * started or died, which the relay and this node do not notice at the same time.
+   */
+  boolean countRoutedTick(int nodeId) {
+    return ++requireNonNull(linksByNodeId.get(nodeId)).routedTickCount == TIMEOUT_TICKS;
+  }
+
+  /** Returns whether {@link #countRoutedTick} has returned true since the last call. */
+  boolean endRoute(int nodeId) {
+    Link link = requireNonNull(linksByNodeId.get(nodeId));
+    boolean wasLasting = link.routedTickCount >= TIMEOUT_TICKS;
+    link.routedTickCount = 0;
+    return wasLasting;
   }
 
   boolean isHeard(int nodeId) {

@@ -149,6 +149,10 @@ public final class RelayNetwork implements Network {
     links.getPeerIds().forEach(nodeId -> sendReport(nodeId, report));
     updateRoutes();
     routesByNodeId.forEach((nodeId, route) -> {
+      if (links.countRoutedTick(nodeId)) {
+        LOG.warn(
+            "The link to node {} is cut; node {} relays its messages", nodeId, route.relayId());
+      }
       if (route.targetProcessId() == 0) {
         requestProcessCheck(route.relayId(), nodeId);
       } else {
@@ -174,18 +178,12 @@ public final class RelayNetwork implements Network {
   }
 
   private void updateRoutes() {
-    Map<Integer, Route> routes = computeRoutes();
+    routesByNodeId = computeRoutes();
     for (int nodeId : links.getPeerIds()) {
-      Route route = routes.get(nodeId);
-      boolean hadRoute = routesByNodeId.containsKey(nodeId);
-      if (route != null && !hadRoute) {
-        LOG.warn(
-            "The link to node {} is cut; node {} relays its messages", nodeId, route.relayId());
-      } else if (route == null && hadRoute) {
+      if (!routesByNodeId.containsKey(nodeId) && links.endRoute(nodeId)) {
         LOG.info("The messages for node {} are no longer relayed", nodeId);
       }
     }
-    routesByNodeId = routes;
   }
 
   /** A breadth-first search, so that each route has the fewest relays. */
