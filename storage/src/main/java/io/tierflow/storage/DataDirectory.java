@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.NativeLibraryLoader;
 
 /**
  * Everything that one node stores. The log, the state and the metadata are valid only together, so
@@ -83,11 +82,6 @@ public final class DataDirectory implements AutoCloseable {
       }
       FreshnessToken token =
           tokenFile == null ? FreshnessToken.createVolatile() : tokenFile.getToken();
-      // The default is a new temporary file for each start, which a killed process leaves behind.
-      runIo(
-          "extract the RocksDB library to",
-          root,
-          () -> NativeLibraryLoader.getInstance().loadLibrary(root.toAbsolutePath().toString()));
       DiskOpener opener =
           new DiskOpener(
               root,
@@ -95,9 +89,7 @@ public final class DataDirectory implements AutoCloseable {
               settings,
               soleReplicaFinder,
               token,
-              (files, diskId) ->
-                  WriteAheadLog.open(
-                      files, logWriter, readPool, backgroundPool, settings.log(), diskId, token));
+              log -> WriteAheadLog.open(log, logWriter, readPool, backgroundPool, token));
       DataDirectory directory =
           new DataDirectory(root, lockFile, tokenFile, opener.openDisk(), settings);
       if (tokenFile != null) {

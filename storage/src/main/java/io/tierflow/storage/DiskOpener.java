@@ -3,10 +3,12 @@ package io.tierflow.storage;
 import static io.tierflow.storage.disk.DiskFileStore.callIo;
 
 import io.tierflow.protocol.FeatureLevels;
+import io.tierflow.runtime.ConcurrentTask;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.disk.DiskFileStore;
+import io.tierflow.storage.log.RecoveredLog;
 import io.tierflow.storage.log.WriteAheadLog;
 import io.tierflow.storage.state.DatabaseOpener;
 import io.tierflow.storage.state.RocksStateStorage;
@@ -15,11 +17,14 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.function.BiFunction;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +38,7 @@ record DiskOpener(
     StorageSettings settings,
     SoleReplicas.Finder soleReplicaFinder,
     FreshnessToken token,
-    BiFunction<FileStore, Long, WriteAheadLog> logOpener) {
+    Function<RecoveredLog, WriteAheadLog> logOpener) {
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
   private static final int FIRST_VERSION_WITH_TOKEN = 4;
   static final String DISK = "disk";
@@ -85,10 +90,11 @@ record DiskOpener(
     DiskIdentity identity = DiskIdentity.generate(nodeId, new SecureRandom());
     FileStore files = new DiskFileStore(directory);
     identity.stageFile(files);
+    loadRocksLibrary();
     Disk disk =
         openParts(
             directory,
-            identity,
+            () -> recoverLog(directory, identity, Runnable::run),
             RocksStateStorage.create(directory.resolve(STATE), settings.state()));
     DiskIdentity.commitFile(files);
     return disk;
@@ -143,30 +149,52 @@ record DiskOpener(
       throw new DamagedDiskException("The write-ahead log is missing");
     }
     requireMetadata(directory);
-    ExecutorService prefetching = LogPrefetcher.startPrefetching(logDirectory);
-    try {
-      return recoverParts(directory, identity, soleReplicas);
-    } finally {
-      prefetching.shutdownNow();
+    try (ExecutorService pool =
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("recovery-", 0).factory())) {
+      ConcurrentTask<RecoveredLog> log =
+          ConcurrentTask.startTask(() -> recoverLog(directory, identity, pool), pool);
+      try {
+        return recoverParts(directory, identity, soleReplicas, log::getResult);
+      } catch (RuntimeException e) {
+        log.discardResult(RecoveredLog::closeFiles);
+        throw e;
+      }
     }
   }
 
-  private Disk recoverParts(Path directory, DiskIdentity identity, SoleReplicas soleReplicas) {
+  private RecoveredLog recoverLog(Path directory, DiskIdentity identity, Executor scanPool) {
+    FileStore files = new DiskFileStore(directory.resolve(LOG_FILES));
+    return RecoveredLog.recoverLog(files, settings.log(), identity.diskId(), scanPool);
+  }
+
+  /** The default is a new temporary file for each start, which a killed process leaves behind. */
+  private void loadRocksLibrary() {
+    DiskFileStore.runIo(
+        "extract the RocksDB library to",
+        root,
+        () -> NativeLibraryLoader.getInstance().loadLibrary(root.toAbsolutePath().toString()));
+  }
+
+  private Disk recoverParts(
+      Path directory,
+      DiskIdentity identity,
+      SoleReplicas soleReplicas,
+      Supplier<RecoveredLog> log) {
+    loadRocksLibrary();
     if (!soleReplicas.isEmpty()) {
-      Path logDirectory = directory.resolve(LOG_FILES);
       // Opening either part writes to it, so both are checked first.
-      Map<Integer, Long> baseIndexes =
-          WriteAheadLog.checkLog(
-              new DiskFileStore(logDirectory), settings.log(), identity.diskId());
       DatabaseOpener.checkDatabase(
-          directory.resolve(STATE), settings.state(), soleReplicas.includesGroup(), baseIndexes);
+          directory.resolve(STATE),
+          settings.state(),
+          soleReplicas.includesGroup(),
+          log.get().getBaseIndexesByGroupId());
     }
     if (DiskIdentity.readVersion(new DiskFileStore(directory)) < FIRST_VERSION_WITH_TOKEN) {
       token.forgetEarlierProcesses();
     }
     identity.raiseVersion(new DiskFileStore(directory), FeatureLevels.SUPPORTED.getMin());
     return openParts(
-        directory, identity, RocksStateStorage.open(directory.resolve(STATE), settings.state()));
+        directory, log, RocksStateStorage.open(directory.resolve(STATE), settings.state()));
   }
 
   private static FileStore requireMetadata(Path directory) {
@@ -201,11 +229,10 @@ record DiskOpener(
     return Files.isDirectory(directory) ? new DiskFileStore(directory).listFiles() : List.of();
   }
 
-  private Disk openParts(Path directory, DiskIdentity identity, RocksStateStorage state) {
+  private Disk openParts(Path directory, Supplier<RecoveredLog> log, RocksStateStorage state) {
     try {
       FileStore metadata = new DiskFileStore(directory.resolve(METADATA));
-      FileStore logFiles = new DiskFileStore(directory.resolve(LOG_FILES));
-      return new Disk(logOpener.apply(logFiles, identity.diskId()), state, metadata);
+      return new Disk(logOpener.apply(log.get()), state, metadata);
     } catch (RuntimeException e) {
       state.close();
       throw e;

@@ -10,6 +10,7 @@ import io.tierflow.simulation.invariant.Violation;
 import io.tierflow.storage.DiskIdentity;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogSettings;
+import io.tierflow.storage.log.RecoveredLog;
 import io.tierflow.storage.log.WriteAheadLog;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -168,12 +169,10 @@ public final class MachineDisk {
       SimulatedProcess process, LogSettings settings, DiskIdentity identity) {
     WriteAheadLog log =
         WriteAheadLog.open(
-            logFiles,
+            RecoveredLog.recoverLog(logFiles, settings, identity.diskId(), Runnable::run),
             process.createSerialExecutor(),
             process.createConcurrentExecutor(),
             process.createConcurrentExecutor(),
-            settings,
-            identity.diskId(),
             new FreshnessToken(tokenMemory, tokenLocationId, random));
     return new NodeDisk(log, state, metadataFiles, hasQuarantinedDisk);
   }

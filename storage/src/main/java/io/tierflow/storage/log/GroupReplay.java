@@ -41,7 +41,7 @@ final class GroupReplay {
     switch (record.type()) {
       case ENTRY -> appendEntry(record, position);
       case MOVED_ENTRY ->
-          movedEntries.put(index, new Location(record.term(), position, record.getSizeBytes()));
+          movedEntries.put(index, new Location(record.term(), position, record.sizeBytes()));
       case HARD_STATE -> hardState = record.parsePayload(HardState.parser());
       case BASE, RESET -> {
         if (record.type() == RecordType.RESET) {
@@ -65,7 +65,7 @@ final class GroupReplay {
     }
     terms.add(record.term());
     positions.add(position);
-    sizes.add(record.getSizeBytes());
+    sizes.add(record.sizeBytes());
   }
 
   private void removeEntriesFrom(long index) {

@@ -42,9 +42,17 @@ final class LogFormat {
       int groupId,
       long index,
       long term,
+      int sizeBytes,
       ByteBuffer payload) {
-    int getSizeBytes() {
-      return RECORD_HEADER_BYTES + payload.capacity();
+    private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
+
+    /** Returns a copy that outlasts the buffer. It has the payload only if a recovery parses it. */
+    RecordView copyForRecovery() {
+      ByteBuffer copy =
+          configuration || type == RecordType.HARD_STATE
+              ? ByteBuffer.allocate(payload.remaining()).put(payload.duplicate()).flip()
+              : NO_PAYLOAD;
+      return new RecordView(type, configuration, groupId, index, term, sizeBytes, copy);
     }
 
     <T> T parsePayload(Parser<T> parser) {
@@ -145,6 +153,7 @@ final class LogFormat {
             source.getInt(),
             source.getLong(),
             source.getLong(),
+            sizeBytes,
             payload);
     source.position(start + sizeBytes);
     return record;

@@ -1,12 +1,17 @@
 package io.tierflow.storage.log;
 
+import io.tierflow.runtime.ConcurrentTask;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.RecordView;
+import io.tierflow.storage.log.SegmentScanner.Contents;
+import io.tierflow.storage.log.SegmentScanner.Ending;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
 
 /**
  * Rebuilds the index from the segments. An intact log is any number of sealed segments, one
@@ -17,25 +22,31 @@ final class LogRecovery {
   private static final long MAX_INDEX = 1L << 62;
 
   /** The last batch is in one of these: the sealed, the unsealed or the unused segment. */
-  static final int TAIL_SEGMENT_COUNT = 3;
+  private static final int TAIL_SEGMENT_COUNT = 3;
 
-  record Result(LogIndex index, @Nullable Segment unusedSegment) {}
+  /** One scan at a time leaves the disk idle while it checks what it has read. */
+  private static final int CONCURRENT_SCAN_COUNT = 4;
 
   private final SegmentFiles files;
+  private final Executor scanPool;
+  private final Queue<ConcurrentTask<Contents>> scans = new ArrayDeque<>();
   private final List<Segment> segments = new ArrayList<>();
   private final Map<Integer, GroupReplay> groups = new TreeMap<>();
   private long firstRequiredSequence = 1;
+  private int scannedCount;
 
-  private LogRecovery(SegmentFiles files) {
+  private LogRecovery(SegmentFiles files, Executor scanPool) {
     this.files = files;
+    this.scanPool = scanPool;
   }
 
-  static Result recoverLog(SegmentFiles files) {
-    LogRecovery recovery = new LogRecovery(files);
+  static RecoveredLog recoverLog(SegmentFiles files, Executor scanPool) {
+    LogRecovery recovery = new LogRecovery(files, scanPool);
     try {
       recovery.openSegments();
       return recovery.replaySegments();
     } catch (RuntimeException e) {
+      recovery.scans.forEach(scan -> scan.discardResult(_ -> {}));
       recovery.segments.forEach(segment -> segment.file.close());
       throw e;
     }
@@ -61,9 +72,9 @@ final class LogRecovery {
     }
   }
 
-  private Result replaySegments() {
+  private RecoveredLog replaySegments() {
     int tailIndex = 0;
-    while (new SegmentScanner(segments.get(tailIndex)).scanRecords(this::applyRecord)) {
+    while (replaySegment(tailIndex)) {
       if (++tailIndex == segments.size()) {
         throw createMissingSegmentException(segments.getLast().getSequence() + 1);
       }
@@ -80,8 +91,8 @@ final class LogRecovery {
               .formatted(SegmentFiles.formatName(tail.getSequence()), tail.endOffset));
     }
     Segment unused = segments.size() > tailIndex + 1 ? segments.getLast() : null;
-    if (unused != null) {
-      new SegmentScanner(unused).requireNoBatchFrom(unused.endOffset, tail);
+    if (unused != null && takeContents().ending() != Ending.UNUSED) {
+      throw createCorruptTailException(tail);
     }
     if (segments.getFirst().getSequence() > firstRequiredSequence) {
       throw createMissingSegmentException(segments.getFirst().getSequence() - 1);
@@ -89,7 +100,30 @@ final class LogRecovery {
     LogIndex index = new LogIndex();
     segments.subList(0, tailIndex + 1).forEach(index::addSegment);
     groups.forEach((groupId, replay) -> index.addGroup(groupId, replay.buildGroup()));
-    return new Result(index, unused);
+    return new RecoveredLog(files, index, unused);
+  }
+
+  /** Returns whether the segment is sealed. */
+  private boolean replaySegment(int segmentIndex) {
+    Segment segment = segments.get(segmentIndex);
+    Contents contents = takeContents();
+    for (int index = 0; index < contents.records().size(); index++) {
+      applyRecord(contents.records().get(index), contents.positions().getLong(index));
+    }
+    segment.endOffset = contents.endOffset();
+    if (contents.ending() == Ending.CORRUPT) {
+      throw createCorruptTailException(segment);
+    }
+    return contents.ending() == Ending.SEALED;
+  }
+
+  /** Returns the contents of the next segment, while the scans of those after it run. */
+  private Contents takeContents() {
+    while (scans.size() < CONCURRENT_SCAN_COUNT && scannedCount < segments.size()) {
+      SegmentScanner scanner = new SegmentScanner(segments.get(scannedCount++));
+      scans.add(ConcurrentTask.startTask(scanner::scanRecords, scanPool));
+    }
+    return scans.remove().getResult();
   }
 
   private void applyRecord(RecordView record, long position) {
@@ -102,6 +136,12 @@ final class LogRecovery {
       default ->
           groups.computeIfAbsent(record.groupId(), GroupReplay::new).applyRecord(record, position);
     }
+  }
+
+  private static DamagedDiskException createCorruptTailException(Segment tail) {
+    return new DamagedDiskException(
+        "Log segment %s is corrupt at offset %d, before synced data"
+            .formatted(SegmentFiles.formatName(tail.getSequence()), tail.endOffset));
   }
 
   private static DamagedDiskException createMissingSegmentException(long sequence) {

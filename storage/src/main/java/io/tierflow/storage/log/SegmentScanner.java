@@ -3,8 +3,11 @@ package io.tierflow.storage.log;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
 import io.tierflow.storage.log.LogFormat.RecordView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
-import java.util.function.ObjLongConsumer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentScanner {
   private static final int WINDOW_BYTES = 256 << 10;
+
+  /** What follows the valid batches of a segment. */
+  enum Ending {
+    SEALED,
+    /** Nothing, or a torn write. */
+    OPEN,
+    /** The segment has no batch header at all. */
+    UNUSED,
+    /** A later batch header, which proves that the invalid bytes before it were synced. */
+    CORRUPT
+  }
+
+  /** {@code positions} has one element for each of {@code records}. */
+  record Contents(List<RecordView> records, LongList positions, long endOffset, Ending ending) {}
 
   private final Segment segment;
   private final long fileBytes;
@@ -23,48 +40,42 @@ final class SegmentScanner {
     this.fileBytes = segment.file.getSize();
   }
 
-  /**
-   * Passes each record of the valid batches and its position to {@code consumer}, and sets the
-   * segment's end offset. Returns whether the segment is sealed.
-   */
-  boolean scanRecords(ObjLongConsumer<RecordView> consumer) {
-    while (true) {
-      long batchOffset = segment.endOffset;
-      BatchHeader header = readHeader(batchOffset);
+  /** Returns the valid batches at the segment's start. Changes nothing, not even its end offset. */
+  Contents scanRecords() {
+    List<RecordView> records = new ArrayList<>();
+    LongList positions = new LongArrayList();
+    long batchOffset = segment.header.blockBytes();
+    BatchHeader header = readHeader(batchOffset);
+    boolean hasFirstHeader = header != null;
+    for (; header != null; header = readHeader(batchOffset)) {
       long bodyOffset = batchOffset + LogFormat.BATCH_HEADER_BYTES;
-      if (header == null) {
-        break;
-      }
       ByteBuffer body = readBytes(bodyOffset, header.bodyBytes());
       if (body.remaining() != header.bodyBytes()
           || LogFormat.computeChecksum(body, 0) != header.bodyChecksum()) {
         break;
       }
       while (body.hasRemaining()) {
-        long position = segment.toPosition(bodyOffset + body.position());
-        consumer.accept(LogFormat.decodeRecord(body), position);
+        positions.add(segment.toPosition(bodyOffset + body.position()));
+        records.add(LogFormat.decodeRecord(body).copyForRecovery());
       }
-      segment.endOffset = batchOffset + segment.getBatchBytes(header.bodyBytes());
+      batchOffset += segment.getBatchBytes(header.bodyBytes());
       if (header.sealed()) {
+        return new Contents(records, positions, batchOffset, Ending.SEALED);
+      }
+    }
+    Ending ending = hasFirstHeader ? Ending.OPEN : Ending.UNUSED;
+    return new Contents(
+        records, positions, batchOffset, hasBatchAfter(batchOffset) ? Ending.CORRUPT : ending);
+  }
+
+  private boolean hasBatchAfter(long batchOffset) {
+    int blockBytes = segment.header.blockBytes();
+    for (long offset = batchOffset + blockBytes; offset < fileBytes; offset += blockBytes) {
+      if (readHeader(offset) != null) {
         return true;
       }
     }
-    requireNoBatchFrom(segment.endOffset + segment.header.blockBytes(), segment);
     return false;
-  }
-
-  /**
-   * A batch header proves that everything before it was synced, so the invalid batch at the end of
-   * {@code tail} would be damage and not a torn write.
-   */
-  void requireNoBatchFrom(long firstOffset, Segment tail) {
-    for (long offset = firstOffset; offset < fileBytes; offset += segment.header.blockBytes()) {
-      if (readHeader(offset) != null) {
-        throw new DamagedDiskException(
-            "Log segment %s is corrupt at offset %d, before synced data"
-                .formatted(SegmentFiles.formatName(tail.getSequence()), tail.endOffset));
-      }
-    }
   }
 
   /** Throws DamagedDiskException unless a recovery would accept all bytes before {@code end}. */

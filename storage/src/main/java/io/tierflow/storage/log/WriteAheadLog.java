@@ -1,12 +1,9 @@
 package io.tierflow.storage.log;
 
-import static java.util.stream.Collectors.toMap;
-
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.FreshnessToken;
-import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.disk.VerificationTask;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +34,12 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private final GroupOwners owners = new GroupOwners();
   private final List<Integer> recoveredGroupIds;
 
-  private WriteAheadLog(SegmentFiles files, LogExecutors executors, FreshnessToken token) {
-    LogRecovery.Result recovered = LogRecovery.recoverLog(files);
+  private WriteAheadLog(RecoveredLog recovered, LogExecutors executors, FreshnessToken token) {
+    SegmentFiles files = recovered.files;
     diskId = files.diskId();
     writer = executors.writer();
     readPool = executors.readPool();
-    index = recovered.index();
+    index = recovered.index;
     this.token = token;
     Segment tail = index.getLastSegment();
     ProcessIdFile.beginProcess(files.files(), token, diskId, tail.toPosition(tail.endOffset));
@@ -56,7 +53,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
             files,
             executors.backgroundPool(),
             index.getLastSegment().getSequence() + 1,
-            recovered.unusedSegment());
+            recovered.unusedSegment);
     batchWriter = new BatchWriter(index, pool, files, token);
     retention = new LogRetention(files.settings(), index);
     compactor = new LogCompactor(index, batchWriter, pool, executors, retention, owners);
@@ -70,51 +67,21 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   }
 
   /**
-   * Recovers the log in {@code files}, or creates one if there is none. Blocks until everything
-   * that it recovered is durable. No executor may run a task on the submitting thread's stack.
+   * Takes over {@code recovered}, and writes to it. Blocks. No executor may run a task on the
+   * submitting thread's stack.
    *
    * @param writer runs tasks one at a time, in submission order
    * @param readPool reads entries for the groups
    * @param backgroundPool prepares segments and reads entries for compaction
    * @param token is compared with the recovered log, and then follows its synced position
-   * @throws DamagedDiskException if synced data is corrupt or missing, or has another disk id
    */
   public static WriteAheadLog open(
-      FileStore files,
+      RecoveredLog recovered,
       Executor writer,
       Executor readPool,
       Executor backgroundPool,
-      LogSettings settings,
-      long diskId,
       FreshnessToken token) {
-    return new WriteAheadLog(
-        new SegmentFiles(files, settings, diskId),
-        new LogExecutors(writer, readPool, backgroundPool),
-        token);
-  }
-
-  /**
-   * Throws what {@link #open} would throw for an existing log, and changes nothing. Returns each
-   * group's base index.
-   */
-  public static Map<Integer, Long> checkLog(FileStore files, LogSettings settings, long diskId) {
-    LogRecovery.Result recovered =
-        LogRecovery.recoverLog(new SegmentFiles(files, settings, diskId));
-    recovered.index().getSegments().forEach(segment -> segment.file.close());
-    if (recovered.unusedSegment() != null) {
-      recovered.unusedSegment().file.close();
-    }
-    return recovered.index().getGroups().entrySet().stream()
-        .collect(toMap(Map.Entry::getKey, group -> group.getValue().state.getBaseIndex()));
-  }
-
-  /** Omits the last segments, whose pages the recovery must be able to evict. */
-  public static List<String> listPrefetchableFiles(FileStore files) {
-    List<Long> sequences = SegmentFiles.listSequences(files);
-    return sequences.stream()
-        .limit(Math.max(0, sequences.size() - LogRecovery.TAIL_SEGMENT_COUNT))
-        .map(SegmentFiles::formatName)
-        .toList();
+    return new WriteAheadLog(recovered, new LogExecutors(writer, readPool, backgroundPool), token);
   }
 
   /** Returns the last value of {@link #setHasSoleReplica} on the log in {@code files}. */

@@ -35,16 +35,20 @@ final class LogBenchmark implements EventLoop {
         ExecutorService writer = Executors.newSingleThreadExecutor()) {
       log =
           WriteAheadLog.open(
-              files, writer, pool, pool, settings, 1, FreshnessToken.createVolatile());
+              RecoveredLog.recoverLog(files, settings, 1, pool),
+              writer,
+              pool,
+              pool,
+              FreshnessToken.createVolatile());
       new LogBenchmark()
           .commitEntries(log, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
       Thread.sleep(1000);
     }
     log.close();
     long startNanos = System.nanoTime();
-    WriteAheadLog.open(
-            files, _ -> {}, _ -> {}, _ -> {}, settings, 1, FreshnessToken.createVolatile())
-        .close();
+    try (ExecutorService pool = Executors.newCachedThreadPool()) {
+      RecoveredLog.recoverLog(files, settings, 1, pool).closeFiles();
+    }
     System.out.printf(
         "recovered %d segments in %d ms%n",
         SegmentFiles.listSequences(files).size(), (System.nanoTime() - startNanos) / 1_000_000);

@@ -8,7 +8,6 @@ import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.runtime.FileStore;
-import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
@@ -103,14 +102,8 @@ class LogDamageTest {
   @Test
   void segmentOfAnotherDiskIsReported() {
     assertThatThrownBy(() ->
-            WriteAheadLog.open(
-                fixture.files,
-                _ -> {},
-                _ -> {},
-                _ -> {},
-                LogFixture.SETTINGS,
-                LogFixture.DISK_ID + 1,
-                FreshnessToken.createVolatile()))
+            RecoveredLog.recoverLog(
+                fixture.files, LogFixture.SETTINGS, LogFixture.DISK_ID + 1, Runnable::run))
         .isInstanceOf(DamagedDiskException.class);
   }
 

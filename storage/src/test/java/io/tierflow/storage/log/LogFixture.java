@@ -57,12 +57,10 @@ final class LogFixture {
     process = new SimulatedProcess(scheduler, 0);
     log =
         WriteAheadLog.open(
-            files,
+            RecoveredLog.recoverLog(files, settings, DISK_ID, Runnable::run),
             process.createSerialExecutor(),
             process.createConcurrentExecutor(),
             backgroundPoolFactory.apply(process),
-            settings,
-            DISK_ID,
             new FreshnessToken(tokenMemory, 1, tokenRandom));
     session = log.openSession(process.createEventLoop());
   }

@@ -82,7 +82,7 @@ class LogRetentionTest {
 
   @Test
   void limitsTheNumberOfIndexedEntries() {
-    LogIndex index = LogRecovery.recoverLog(createFilesWithEntries(30)).index();
+    LogIndex index = LogRecovery.recoverLog(createFilesWithEntries(30), Runnable::run).index;
     assertThat(new LogRetention(SETTINGS, index, 30).computeLimitBytes()).isEqualTo(16_384);
     assertThat(new LogRetention(SETTINGS, index, 29).computeLimitBytes())
         .isLessThan(index.getSegments().stream().mapToLong(segment -> segment.endOffset).sum());
