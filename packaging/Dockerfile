@@ -13,6 +13,8 @@ COPY config /opt/tierflow/config
 COPY lib /opt/tierflow/lib
 COPY LICENSE /opt/tierflow/
 ENV PATH=/opt/tierflow/bin:$PATH
+# A restart that costs a group its majority stalls clients for as long as the start takes.
+RUN tierflow node train
 
 USER 10001:10001
 WORKDIR /var/lib/tierflow

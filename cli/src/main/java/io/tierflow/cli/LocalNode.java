@@ -71,6 +71,11 @@ public record LocalNode(int id, Path directory) {
     command.add(getMarkerOption());
     command.add("@" + Path.of(System.getProperty("tierflow.home"), "config", "node-jvm.options"));
     command.add("-XX:ActiveProcessorCount=" + processorCount);
+    String aotCache = System.getProperty(NodeStartCommand.AOT_CACHE_PROPERTY);
+    if (aotCache != null) {
+      command.add("-XX:AOTCache=" + aotCache);
+      command.add("-D" + NodeStartCommand.AOT_CACHE_PROPERTY + "=" + aotCache);
+    }
     Arrays.stream(System.getenv().getOrDefault("TIERFLOW_JAVA_OPTIONS", "").split("\\s+"))
         .filter(option -> !option.isEmpty())
         .forEach(command::add);

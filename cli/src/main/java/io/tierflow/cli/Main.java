@@ -14,6 +14,7 @@ import java.util.Arrays;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code tierflow}. */
@@ -39,10 +40,11 @@ public final class Main {
       System.err.println("Error: An argument is not valid UTF-8, or contains U+FFFD");
       System.exit(CommandLine.ExitCode.USAGE);
     }
-    // Reflecting on all commands would delay a restart, during which groups can lack a majority.
+    // The search for Groovy's classes would open every jar.
+    System.setProperty("picocli.disable.closures", "true");
     CommandLine command =
-        arguments.length > 0 && arguments[0].equals("node")
-            ? createRootCommand(NodeCommand.class)
+        arguments.length > 1 && arguments[0].equals("node") && arguments[1].equals("start")
+            ? createNodeStartCommand()
             : createCommandLine();
     int exitCode = command.execute(arguments);
     command.getOut().flush();
@@ -61,6 +63,13 @@ public final class Main {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Reflecting on other commands would delay a restart, in which groups can lack a majority. */
+  private static CommandLine createNodeStartCommand() {
+    NodeStartCommand.startPreloading();
+    CommandLine node = new CommandLine(CommandSpec.create().name("node"));
+    return createRootCommand(node.addSubcommand(new CommandLine(NodeStartCommand.class)));
   }
 
   public static CommandLine createCommandLine() {
@@ -92,11 +101,13 @@ public final class Main {
             new AdminSlotDirectory()));
   }
 
-  /** Each of {@code subcommands} is a command or its class. */
+  /** Each of {@code subcommands} is a command, its class or its command line. */
   private static CommandLine createRootCommand(Object... subcommands) {
     CommandLine root = new CommandLine(new Main());
     // Only the constructor of CommandLine applies the model transformers.
-    Arrays.stream(subcommands).map(CommandLine::new).forEach(root::addSubcommand);
+    Arrays.stream(subcommands)
+        .map(command -> command instanceof CommandLine line ? line : new CommandLine(command))
+        .forEach(root::addSubcommand);
     return root.setExpandAtFiles(false).setExecutionExceptionHandler(Main::reportFailure);
   }
 

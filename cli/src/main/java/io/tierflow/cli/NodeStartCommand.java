@@ -1,6 +1,7 @@
 package io.tierflow.cli;
 
 import io.tierflow.node.NodeProcess;
+import io.tierflow.node.StartupPreloader;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import java.io.IOException;
@@ -8,8 +9,10 @@ import java.nio.file.Path;
 import java.security.Security;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
@@ -49,10 +52,21 @@ final class NodeStartCommand implements Callable<Integer> {
     }
   }
 
+  /** The launcher sets it to the path of the installation's AOT cache, if that exists. */
+  static final String AOT_CACHE_PROPERTY = "tierflow.aot-cache";
+
+  /** Null unless {@link #startPreloading} has run. */
+  private static @Nullable StartupPreloader preloader;
+
   @Spec CommandSpec command;
 
   @Option(names = "--config", paramLabel = "FILE", description = "A YAML file of settings.")
   @Nullable Path configFile;
+
+  /** Call before the command line is parsed. */
+  static void startPreloading() {
+    preloader = StartupPreloader.startPreloading();
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -69,8 +83,14 @@ final class NodeStartCommand implements Callable<Integer> {
     }
     NodeConfig config = new NodeConfig(configFile, System.getenv(), flags);
     redirectNativeLibraries(Path.of(config.getString(Setting.DATA_DIR)).toAbsolutePath());
+    Optional.ofNullable(preloader).ifPresent(StartupPreloader::awaitLogging);
     NodeProcess node = NodeProcess.start(config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
+    if (System.getProperty(AOT_CACHE_PROPERTY) == null) {
+      LoggerFactory.getLogger(NodeStartCommand.class)
+          .info(
+              "There is no AOT cache for these jars and this JDK. 'tierflow node train' creates one, which shortens each start");
+    }
     node.awaitStop();
     return 0;
   }

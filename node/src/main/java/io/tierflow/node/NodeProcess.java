@@ -8,6 +8,7 @@ import io.tierflow.gateway.ClientServer;
 import io.tierflow.gateway.ClientServerSettings;
 import io.tierflow.gateway.ControlClient;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
+import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.console.ConsoleFiles;
@@ -24,6 +25,7 @@ import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.runtime.ConcurrentTask;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
@@ -50,6 +52,24 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long CLIENT_DRAIN_TIMEOUT_MILLIS = 2000;
 
+  /** Until then, the node's admission needs the cores and the lock of the address space. */
+  private static final long PREPARATION_DELAY_NANOS = 500_000_000;
+
+  /** What is built while the disk is opened. */
+  private record DisklessParts(EventMetrics events, List<HttpRoute> consoleRoutes) {
+    static DisklessParts createParts(NodeSettings settings) {
+      NodeSecurity security = settings.security();
+      try {
+        return new DisklessParts(
+            new EventMetrics(),
+            ConsoleFiles.createRoutes(
+                security == null ? null : security.accessServices().getConsoleLogin()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
   private final NodeThreads threads;
   private final DataDirectory directory;
   private final NettyNetwork network;
@@ -65,7 +85,8 @@ public final class NodeProcess {
   private final boolean shortensLeases;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
-  private NodeProcess(NodeSettings settings, NodeThreads threads, DataDirectory directory)
+  private NodeProcess(
+      NodeSettings settings, NodeThreads threads, DataDirectory directory, DisklessParts parts)
       throws IOException {
     this.threads = threads;
     this.directory = directory;
@@ -92,7 +113,7 @@ public final class NodeProcess {
             directory.getStateStorage(),
             directory.getMetadataFiles(),
             directory.hasQuarantinedDisk());
-    EventMetrics events = new EventMetrics();
+    EventMetrics events = parts.events();
     directory.getLogStorage().setSyncListener(events::recordFsync);
     core = new NodeCore(contexts, settings.core(), disk, processes, events);
     core.getGateway().setCallObserver(events);
@@ -128,7 +149,7 @@ public final class NodeProcess {
             settings.dataDirectory().resolve("warm-up"),
             diskSpace,
             settings.warmUpDuration());
-    clientServer = startClientServer(settings, context, core, processes, monitoring);
+    clientServer = startClientServer(settings, context, processes, parts.consoleRoutes());
     monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);
     monitoring.addGauge(
         "client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
@@ -143,6 +164,12 @@ public final class NodeProcess {
     new LogMonitor(context, core, diskMonitor, directory.getLogStorage()).updateLog();
     monitoring.sampleNode();
     core.startBalancingWorkers(monitoring::isReady);
+    context.loop().schedule(PREPARATION_DELAY_NANOS, this::prepareForLoad);
+  }
+
+  private void prepareForLoad() {
+    threads.deploymentPool.execute(BpmnCompiler::warmUpCompiler);
+    StartupPreloader.THREAD_PER_TASK.execute(HeapPages::mapPages);
   }
 
   private void raiseFileVersions(KnownProcessFile knownProcesses, int featureLevel) {
@@ -167,9 +194,11 @@ public final class NodeProcess {
   /** Returns once the listeners are open. The node then joins its cluster. */
   public static NodeProcess start(NodeConfig config) {
     NodeSettings settings = NodeSettings.create(config);
+    ConcurrentTask<DisklessParts> parts =
+        ConcurrentTask.startTask(
+            () -> DisklessParts.createParts(settings), StartupPreloader.THREAD_PER_TASK);
     NodeThreads threads = new NodeThreads(settings.partitionLoopCount());
     threads.loopPool.setMinPeriod(settings.minLoopPeriod());
-    threads.deploymentPool.execute(BpmnCompiler::warmUpCompiler);
     DataDirectory directory = null;
     try {
       directory =
@@ -185,7 +214,7 @@ public final class NodeProcess {
           directory.getLogStorage().getToken().isValid()
               ? "The freshness token is valid: the disk is as the last process here left it"
               : "The disk has no valid freshness token, so its replicas need all other voters");
-      NodeProcess node = new NodeProcess(settings, threads, directory);
+      NodeProcess node = new NodeProcess(settings, threads, directory, parts.getResult());
       node.confirmSavedDeliveries();
       LOG.info(
           "Node {} listens on {} {} TLS: gRPC {}, HTTP {}, cluster {}",
@@ -256,9 +285,8 @@ public final class NodeProcess {
   private ClientServer startClientServer(
       NodeSettings settings,
       LoopContext context,
-      NodeCore core,
       ProcessCache processes,
-      Monitoring monitoring)
+      List<HttpRoute> consoleRoutes)
       throws IOException {
     ClientServerSettings serverSettings =
         new ClientServerSettings(
@@ -275,8 +303,7 @@ public final class NodeProcess {
             security == null ? GrpcAuthorizer.ALLOW_ALL : security.getAccessControl(),
             Stream.of(
                     monitoring.createRoutes(),
-                    ConsoleFiles.createRoutes(
-                        security == null ? null : security.accessServices().getConsoleLogin()),
+                    consoleRoutes,
                     List.of(
                         AccessControl.createIdentityRoute(
                             security == null ? null : security.getAccessControl())))

@@ -38,6 +38,7 @@ public final class Libc {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int O_NOATIME = 0x40000;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final long SYS_CACHESTAT = 451;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
@@ -103,6 +104,11 @@ public final class Libc {
     MemorySegment memory = allocateMemory(sizeBytes, HUGE_PAGE_BYTES);
     call(() -> (int) ADVISE_MEMORY.invokeExact(memory.address(), sizeBytes, MADV_HUGEPAGE));
     return memory.reinterpret(arena, Libc::freeMemory);
+  }
+
+  /** Faults the pages in, and changes no content. Does nothing where they are not writable. */
+  public static void populatePages(long address, long sizeBytes) {
+    call(() -> (int) ADVISE_MEMORY.invokeExact(address, sizeBytes, MADV_POPULATE_WRITE));
   }
 
   public static void freeMemory(MemorySegment memory) {
