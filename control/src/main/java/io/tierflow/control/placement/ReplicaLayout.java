@@ -75,7 +75,7 @@ final class ReplicaLayout {
   final ClusterState state;
   private final ClusterStatistics statistics;
   private final Map<Integer, Node> nodeById = new TreeMap<>();
-  private final List<Node> availableNodes;
+  private final List<Node> availableNodes = new ArrayList<>();
 
   ReplicaLayout(ClusterState state, ClusterStatistics statistics) {
     this.state = state;
@@ -86,7 +86,7 @@ final class ReplicaLayout {
           member.getNodeId(),
           new Node(member, zoneByName.computeIfAbsent(member.getZone(), _ -> new Zone())));
     }
-    availableNodes = nodeById.values().stream().filter(Node::isAvailable).toList();
+    nodeById.values().stream().filter(Node::isAvailable).forEach(availableNodes::add);
     state.getLiveGroups().forEach(this::indexGroup);
   }
 
@@ -101,6 +101,14 @@ final class ReplicaLayout {
 
   boolean hasSuspectedNode() {
     return availableNodes.stream().anyMatch(node -> statistics.isSuspected(node.getId()));
+  }
+
+  /** Lets running nodes that drain take new groups, as far as {@code nodeCount} requires them. */
+  void addDrainingNodes(int nodeCount) {
+    nodeById.values().stream()
+        .filter(node -> node.member.getState() == Member.State.DRAINING)
+        .limit(Math.max(0, nodeCount - availableNodes.size()))
+        .forEach(availableNodes::add);
   }
 
   /** A member is deleted only when no target names it. */

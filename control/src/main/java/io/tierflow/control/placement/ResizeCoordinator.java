@@ -249,7 +249,7 @@ public final class ResizeCoordinator {
     if (partitionCount <= state.getLivePartitions().size()) {
       return;
     }
-    int availableCount = countAvailableNodes();
+    int availableCount = new ReplicaLayout(state, statistics).getAvailableNodes().size();
     int replicationFactor = state.getHeader().getReplicationFactor();
     if (availableCount < replicationFactor) {
       throw new RefusalException(
@@ -371,9 +371,14 @@ public final class ResizeCoordinator {
     }
   }
 
-  /** An empty partition needs no disk space; checkDiskSpace covers the slots that it will take. */
+  /**
+   * An empty partition needs no disk space; checkDiskSpace covers the slots that it will take. If a
+   * node fails beside a drain, the drain waits for that node, and the resize need not.
+   */
   private ReplicaLayout createLayoutForEmptyPartitions() {
-    return new ReplicaLayout(state, new ClusterStatistics());
+    ReplicaLayout layout = new ReplicaLayout(state, new ClusterStatistics());
+    layout.addDrainingNodes(state.getHeader().getReplicationFactor());
+    return layout;
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResizePacingTest {
   private static final long NODE_BYTES_PER_SECOND = 48 << 20;
@@ -74,6 +76,22 @@ class ResizePacingTest {
     coordinator.advanceResize();
     assertThat(state.getLivePartitions()).hasSize(16);
     assertThat(coordinator.isWaitingForNodes()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UP, 3", "DOWN, 2"})
+  void drainingNodeTakesNewPartitionsOnlyWhileTooFewOthersAreUp(
+      Member.State stateOfNode3, int expectedNodeId) throws RefusalException {
+    createCluster(4, 2);
+    coordinator.startResize(5);
+    electPreferredLeaders();
+    Membership.evacuateNode(state, statistics, 2, Member.Intent.DRAIN, true);
+    state.putMember(state.findMember(3).toBuilder().setState(stateOfNode3).build());
+
+    coordinator.advanceResize();
+
+    assertThat(state.getLivePartitions()).hasSize(5);
+    assertThat(Groups.getNodeIds(state.getGroup(5).getTarget())).containsOnly(0, 1, expectedNodeId);
   }
 
   @Test
