@@ -329,11 +329,18 @@ public final class ArchiveFiles extends DataFiles {
 
   /** Like {@link #findSuccessorId}, but only the store {@code storeId} can answer 0. */
   public long readSuccessorId(long storeId) throws IOException {
+    return readSuccessorId(storeId, () -> {});
+  }
+
+  /** The result was true at some time after {@code beforeFenceRead} has run. */
+  long readSuccessorId(long storeId, Runnable beforeFenceRead) throws IOException {
     if (!store.canBeUnmounted()) {
+      beforeFenceRead.run();
       return readSuccessorIdConcurrently(storeId);
     }
     // A mount can come or go between two calls.
     requireMarker(storeId);
+    beforeFenceRead.run();
     long successorId = findSuccessorId();
     requireMarker(storeId);
     return successorId;

@@ -10,6 +10,7 @@ import io.tierflow.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The right of one node to serve. Each read that finds no fence in the archive extends it from the
@@ -27,9 +28,10 @@ public final class ArchiveLease {
   private static final long RETRY_DELAY_MILLIS = 1_000;
 
   /**
-   * One call that hangs must not end the lease, and a store that hangs must not take all threads.
+   * Renewals keep their interval while each takes up to a lease's duration, and a store that hangs
+   * does not take all threads.
    */
-  private static final int MAX_PENDING_READ_COUNT = 3;
+  private static final long MAX_PENDING_READ_COUNT = DURATION_MILLIS / RENEWAL_INTERVAL_MILLIS;
 
   private final EventLoop loop;
   private final ArchiveAccess archives;
@@ -64,16 +66,17 @@ public final class ArchiveLease {
     }
 
     void readFence() {
-      long startMillis = getUptimeMillis();
-      nextReadMillis = startMillis + RENEWAL_INTERVAL_MILLIS;
+      AtomicLong startMillis = new AtomicLong();
+      Runnable recordStart = () -> startMillis.set(getUptimeMillis());
+      nextReadMillis = getUptimeMillis() + RENEWAL_INTERVAL_MILLIS;
       pendingReadCount++;
       client.callOnce(
-          repository -> repository.getArchive(clusterId).readSuccessorId(storeId) == 0,
+          repository -> repository.getArchive(clusterId).readSuccessorId(storeId, recordStart) == 0,
           isRenewed -> {
             pendingReadCount--;
             storeEndMillis =
                 isRenewed
-                    ? Math.max(storeEndMillis, startMillis + DURATION_MILLIS)
+                    ? Math.max(storeEndMillis, startMillis.get() + DURATION_MILLIS)
                     : Long.MIN_VALUE;
             updateEnd();
           },

@@ -3,7 +3,10 @@ package io.tierflow.simulation;
 import static io.tierflow.simulation.BackupCutTest.readValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.archive.ArchiveAccess;
+import io.tierflow.archive.ArchiveLease;
 import io.tierflow.archive.schema.ArchiveRecord;
+import io.tierflow.archive.store.ObjectStore;
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.BackupState;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -15,12 +18,15 @@ import io.tierflow.protocol.schema.Standby;
 import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.workload.Commands;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +200,37 @@ class LeaseTest {
     assertThat(isPrimaryServing()).isTrue();
   }
 
+  /**
+   * Each read takes its time from the clock, so a renewal ends 24 s after its fence's read began.
+   */
+  @Test
+  void leaseCountsFromTheReadOfTheFence() {
+    startClusters(new Scenario(1, ONE_NODE));
+    SimulatedProcess process = new SimulatedProcess(scenario.scheduler, 9);
+    SimulatedArchive directory = store.createView();
+    directory.failCalls(_ -> {
+      process.getClock().stepClockSource(12_000);
+      return false;
+    });
+
+    ArchiveLease lease = startLease(process, directory, Runnable::run);
+    scenario.runForMillis(100);
+
+    assertThat(lease.isValid()).isTrue();
+  }
+
+  @Test
+  void renewalsKeepTheirIntervalWhileEarlierOnesArePending() {
+    startClusters(new Scenario(1, ONE_NODE));
+    List<Runnable> pendingCalls = new ArrayList<>();
+    startLease(new SimulatedProcess(scenario.scheduler, 9), store, pendingCalls::add);
+
+    scenario.runForMillis(27_000);
+    assertThat(pendingCalls).hasSize(6);
+    scenario.runForMillis(30_000);
+    assertThat(pendingCalls).hasSizeLessThan(ArchiveAccess.Purpose.FENCING.getThreadCount());
+  }
+
   @Test
   void firstRecordAfterAGapStatesTheLease() {
     startClusters(new Scenario(1, ONE_NODE));
@@ -259,6 +296,13 @@ class LeaseTest {
     instanceKey = scenario.createRegister();
     archive.startStandby(ONE_NODE);
     archive.waitForStandby(archive.waitForPoint());
+  }
+
+  private ArchiveLease startLease(SimulatedProcess process, ObjectStore target, Executor pool) {
+    ArchiveLease lease =
+        new ArchiveLease(process.createEventLoop(), new ArchiveAccess(_ -> target, (_, _) -> pool));
+    lease.onMetadata(scenario.cluster.getNewestMetadata());
+    return lease;
   }
 
   private boolean isPrimaryServing() {
