@@ -47,6 +47,8 @@ After such a reboot, and in a restore, the clocks show the downtime plus any lag
 | Take a step back as right once it has lasted 10 minutes | The same loss for any longer error, and a threshold without evidence |
 | **Store what the leader knows: the size of a suspected lag, and whether verified clocks have shown the time since its step back** | Chosen. `StoredTimeLag` applies both for reboots and restores |
 
+[A later fix](bugs/confirmed-step-back-counts-as-downtime.md) removes the verification of a step back: no step back counts as downtime.
+
 For a time without agreement, I first meant to store the distance to the latest clock. One clock that is a year ahead would then refute a real lag of a minute. The uptimes measure that lag exactly.
 
 A standby has a further input: a sealed header was written between its promotion's start and its finish. [A time outside that](bugs/switch-counts-clock-error-as-downtime.md) shows that the clocks differ.

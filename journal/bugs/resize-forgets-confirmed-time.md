@@ -1,5 +1,7 @@
 # A resize forgot that a step back was confirmed
 
+[A later fix](confirmed-step-back-counts-as-downtime.md) removes the verification of a step back: no step back counts as downtime.
+
 **Found by** an independent test of the first 0.5.0 build.
 
 **Symptom.** Without a time service, the clocks went back by 30 s and `cluster confirm --time` followed. After a restart, a resize from 2 to 4 partitions and a restore, the timers of the moved slots were 30 s late.

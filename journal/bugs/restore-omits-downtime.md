@@ -1,5 +1,7 @@
 # After an earlier clock error, a restore or a reboot omitted downtime
 
+[A later fix](confirmed-step-back-counts-as-downtime.md) removes the verification of a step back: no step back counts as downtime.
+
 **Found by** an independent test of the first 0.5.0 build.
 
 **Symptom.** After a restore, overdue timers waited and expired messages correlated. It needed a step back at any earlier time, or a step forward that the partitions were ignoring. A reboot of all machines did the same.

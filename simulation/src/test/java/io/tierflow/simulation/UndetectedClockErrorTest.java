@@ -31,7 +31,6 @@ class UndetectedClockErrorTest extends TimeTestBase {
   }
 
   @Test
-  @ExpectedFailure(message = WAITS)
   void rebootAfterAConfirmedWrongStepBackFiresNoTimer() {
     startCluster(3);
     List<Machine> machines = scenario.cluster.getMachines();

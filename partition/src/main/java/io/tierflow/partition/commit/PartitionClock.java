@@ -74,7 +74,6 @@ public final class PartitionClock {
   /** By how much the clocks are ahead of the calendar time, which does not follow them yet. */
   private OptionalLong unverifiedMillis = OptionalLong.empty();
 
-  private long nextVerificationMillis = Long.MIN_VALUE;
   private boolean warned;
 
   public PartitionClock(
@@ -171,20 +170,9 @@ public final class PartitionClock {
     counters.isTimeUnconfirmed = !isSynchronized;
     if (isSynchronized) {
       counters.lagMillis = 0;
-      checkVerification(nowMillis);
     }
     uptimeOffsets.updateOffsets(counters.timeMillis, nowMillis, session);
     return true;
-  }
-
-  /** Only an offset needs the result, so no other partition reads the clocks for it. */
-  private void checkVerification(long nowMillis) {
-    if (!counters.isTimeVerified
-        && !counters.timeOffsets.ranges().isEmpty()
-        && nowMillis >= nextVerificationMillis) {
-      nextVerificationMillis = nowMillis + AGREEMENT_MILLIS;
-      counters.isTimeVerified = isVerified(session.readClocks(), counters.timeMillis);
-    }
   }
 
   /** Records elapsed time that the calendar time omits, because no majority of clocks shows it. */
@@ -282,14 +270,6 @@ public final class PartitionClock {
                 || getMaxAgeMillis(lastChunk) - minAgeMillis <= TOLERANCE_MILLIS));
   }
 
-  /** A calendar time that has reached a verified one is not behind the true time either. */
-  private boolean isVerifiedBySource(HandoffChunk lastChunk) {
-    PartitionHeader source = lastChunk.getSourceHeader();
-    return source.getIsTimeVerified()
-        && counters.timeMillis
-            >= source.getTimeMillis() + getHeaderAgeBoundMillis(lastChunk) - TOLERANCE_MILLIS;
-  }
-
   /** The source's own measurement also holds if the uptime is of another term. */
   private long getHeaderAgeBoundMillis(HandoffChunk lastChunk) {
     return Math.max(lastChunk.getHeaderAgeMillis(), getMaxAgeMillis(lastChunk));
@@ -326,7 +306,6 @@ public final class PartitionClock {
     }
     hasSlotTimes = true;
     mergeUnverifiedDowntime(source.getUnverifiedDowntime());
-    counters.isTimeVerified |= isVerifiedBySource(lastChunk);
     long differenceMillis =
         isSourceAhead ? leadMillis : Math.clamp(leadMillis, -sourceLagMillis, 0);
     TimeOffsets sourceOffsets = new TimeOffsets(source.getTimeOffsetsList());
@@ -393,7 +372,6 @@ public final class PartitionClock {
         session.getGroupId(),
         stepMillis);
     counters.timeMillis = agreedMillis;
-    counters.isTimeVerified = false;
     TimeOffsets offsets = counters.timeOffsets;
     setOffsets(slot -> addToOffset(offsets.getOffset(slot), stepMillis));
   }

@@ -32,9 +32,6 @@ public final class PartitionCounters {
   /** By how much an unconfirmed calendar time may be behind, or {@link StoredTimeLag#UNKNOWN}. */
   long lagMillis;
 
-  /** Verified clocks have shown the calendar time since its last step back. */
-  boolean isTimeVerified;
-
   public UnverifiedDowntime unverifiedDowntime = UnverifiedDowntime.getDefaultInstance();
 
   public long deploymentSequence;
@@ -71,7 +68,6 @@ public final class PartitionCounters {
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
     isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
     lagMillis = StoredTimeLag.readLagMillis(stored);
-    isTimeVerified = stored.getIsTimeVerified();
     unverifiedDowntime = stored.getUnverifiedDowntime();
   }
 
@@ -105,11 +101,10 @@ public final class PartitionCounters {
     if (unverifiedDowntime.getTotalMillis() > 0) {
       header.setUnverifiedDowntime(unverifiedDowntime);
     }
-    if (causalContext.getFeatureLevel() >= 5) {
-      header.setIsTimeVerified(isTimeVerified);
-      if (isTimeUnconfirmed && lagMillis != StoredTimeLag.UNKNOWN) {
-        header.setLagMillis(lagMillis);
-      }
+    if (causalContext.getFeatureLevel() >= 5
+        && isTimeUnconfirmed
+        && lagMillis != StoredTimeLag.UNKNOWN) {
+      header.setLagMillis(lagMillis);
     }
     return header
         .setNextKeyCounter(nextKeyCounter)

@@ -25,8 +25,8 @@ final class StoredTimeLag {
   /**
    * Returns the part of {@code stepMillis} that is no downtime for a slot with {@code
    * offsetMillis}. The stored time may be behind by the lag that its leader has seen, or by a step
-   * back that nothing has verified. A smaller step refutes either. Otherwise the larger one counts,
-   * so that no duration ends early.
+   * back, whoever has vouched for it. A smaller step refutes either. Otherwise the larger one
+   * counts, so that no duration ends early.
    *
    * @param stepMillis the verified time less the stored one, above 0
    */
@@ -36,7 +36,7 @@ final class StoredTimeLag {
       return stepMillis;
     }
     long maxLagMillis =
-        LongStream.of(lagMillis, stored.getIsTimeVerified() ? 0 : offsetMillis)
+        LongStream.of(lagMillis, offsetMillis)
             .filter(millis -> millis <= stepMillis + PartitionClock.TOLERANCE_MILLIS)
             .reduce(0, Math::max);
     return Math.min(maxLagMillis, stepMillis);
