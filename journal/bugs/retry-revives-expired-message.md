@@ -27,10 +27,4 @@ Any later message of another name counts as taken, as do names in records of the
 
 **Tests.** `RetriedPublicationTest` and `HeldEffectSimulationTest.constantlySlowCommitsAnswerAPublicationWithAShortTtl`.
 
-**Open, as in 0.4.0,** each with a test that is expected to fail:
-
-| Case | Cause | Test |
-| --- | --- | --- |
-| A message that stays expired is acknowledged, and a wait that began earlier misses it | The engine acts on an expiry while the gateway may still retry | `waitThatBeganBeforeTheAcknowledgementTakesTheMessage` |
-| A revived start message starts nothing | `Correlator.findStartMessage` has moved the start position past it | `retriedStartMessageStartsAnInstance` |
-| An answer that the network delays outlasts the TTL | Only the leader checks an answer's age | `ttlStartsAtAnAnswerThatTheNetworkDelays` |
+A message that stayed expired was still acknowledged, until [a later fix](expired-message-is-acknowledged.md).

@@ -11,13 +11,13 @@ import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.protocol.schema.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A gateway's retry revives an expired message only if that contradicts nothing. */
+/** A gateway's retry revives an expired message if that contradicts nothing, or else fails. */
 class RetriedPublicationTest extends EngineFixture {
   private static final long TTL_MILLIS = 2_000;
 
@@ -43,7 +43,7 @@ class RetriedPublicationTest extends EngineFixture {
     messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
     long key = createReceiverAfterExpiry(placementKey);
 
-    client.sendAndExpectOk(retry);
+    assertIsNotAcknowledged(retry);
     cluster.runFor(1_000);
 
     assertThat(messages.getSeenValues(key)).containsExactly(2);
@@ -72,7 +72,7 @@ class RetriedPublicationTest extends EngineFixture {
     cluster.nowMillis += 2 * TTL_MILLIS;
     long key = client.createInstance(PROCESS, "k", "{'key':'k'}");
 
-    client.sendAndExpectOk(retry);
+    assertIsNotAcknowledged(retry);
 
     assertThat(client.getActiveElementIds(key)).containsExactly("third");
   }
@@ -85,7 +85,7 @@ class RetriedPublicationTest extends EngineFixture {
     cluster.nowMillis += 2 * TTL_MILLIS;
     client.sendAndExpectOk(messages.createRequest("k", 2, TTL_MILLIS, sizeBytes, "id"));
 
-    client.sendAndExpectOk(retry);
+    assertIsNotAcknowledged(retry);
 
     assertThat(messages.getSeenValues(messages.createReceiver(PROCESS, "k", "k", 9)))
         .containsExactly(2);
@@ -98,28 +98,63 @@ class RetriedPublicationTest extends EngineFixture {
     cluster.runFor(25_000);
     messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
 
-    client.sendAndExpectOk(retry);
+    assertIsNotAcknowledged(retry);
 
     assertThat(messages.getSeenValues(key)).containsExactly(2);
     assertThat(messages.listMessages("k")).map(MessageClient::getValue).containsExactly(2);
   }
 
   @Test
-  @ExpectedFailure(message = "values after the acknowledgement")
-  void waitThatBeganBeforeTheAcknowledgementTakesTheMessage() {
+  void messageIsNotAcknowledgedIfAWaitHasTakenALaterOneInstead() {
     Request.Builder retry = publishUnanswered(1, 0, "");
     long key = createReceiverAfterExpiry("k");
     messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
 
-    client.sendAndExpectOk(retry);
+    assertIsNotAcknowledged(retry);
 
-    assertThat(messages.getSeenValues(key))
-        .as("values after the acknowledgement")
-        .containsExactly(1, 2);
+    assertThat(messages.getSeenValues(key)).containsExactly(2);
   }
 
   @Test
-  @ExpectedFailure(message = "jobs of the second instance")
+  void messageIsRevivedAfterThePurgeWatermarkHasPassedIt() {
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    long key = createReceiverAfterExpiry("k");
+    cluster.runFor(25_000);
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(key)).containsExactly(1);
+  }
+
+  @Test
+  void messageThatOneProcessHasConsumedIsRevivedOnlyForOthers() {
+    client.deployResource(MessageClient.createReceiver(PROCESS));
+    client.deployResource(MessageClient.createReceiver("other"));
+    long firstKey = messages.createReceiver(PROCESS, "k", "k", 9);
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    cluster.runFor(25_000);
+    long secondKey = messages.createReceiver("other", "k", "k", 9);
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(firstKey)).containsExactly(1);
+    assertThat(messages.getSeenValues(secondKey)).containsExactly(1);
+  }
+
+  @Test
+  void startMessageIsNotAcknowledgedIfALaterOneHasStartedInstead() {
+    String start = createNode("startEvent", "start", createMessage("scan"));
+    client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
+    messages.publishRange("k", 0, 1, TTL_MILLIS, 0);
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    cluster.runFor(2 * TTL_MILLIS);
+    client.completeJob(client.activateJob("work"), "{}");
+    messages.publishRange("k", 2, 3, TTL_MILLIS, 0);
+
+    assertIsNotAcknowledged(retry);
+  }
+
+  @Test
   void retriedStartMessageStartsAnInstance() {
     String start = createNode("startEvent", "start", createMessage("scan"));
     client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
@@ -138,6 +173,11 @@ class RetriedPublicationTest extends EngineFixture {
     Request.Builder request = messages.createRequest("k", value, TTL_MILLIS, sizeBytes, id);
     client.sendAndExpectOk(request);
     return request.setIsRetry(true);
+  }
+
+  /** The gateway reports this status of a retry as an unknown outcome. */
+  private void assertIsNotAcknowledged(Request.Builder retry) {
+    assertThat(client.sendRequest(retry).getStatus()).isEqualTo(Response.Status.REQUEST_EXPIRED);
   }
 
   private long createReceiverAfterExpiry(String placementKey) {

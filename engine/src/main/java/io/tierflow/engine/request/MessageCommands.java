@@ -15,6 +15,7 @@ import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
+import io.tierflow.protocol.PublicationAnswers;
 import io.tierflow.protocol.schema.PrecedingMessage;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
@@ -40,32 +41,21 @@ final class MessageCommands {
         && !request.getPublishMessage().getRequireCorrelation();
   }
 
-  /**
-   * A TTL starts at the answer, so a later answer is replaced by a retry, which restarts the TTL.
-   * That retry may take as long as all earlier attempts together. Each replacement thus doubles the
-   * limit, and constantly slow commits cost one retry.
-   */
   static long getMaxAnswerDelayMillis(Request request, long nowMillis) {
-    if (!hasTimeToLive(request) || !request.hasRequestId()) {
-      return GatewayCall.NO_EXPIRY;
-    }
-    long halfMillis = Durations.clampMillis(request.getPublishMessage().getTimeToLiveMillis()) / 2;
-    long retryMillis = Math.max(halfMillis, nowMillis - request.getIssuedAtMillis());
-    return Math.max(SlotCommandTimes.TOLERANCE_MILLIS, request.getIsRetry() ? retryMillis : 0);
-  }
-
-  private static boolean hasTimeToLive(Request request) {
-    PublishMessage command = request.getPublishMessage();
-    return command.getTimeToLiveMillis() > 0 && !command.getRequireCorrelation();
+    return PublicationAnswers.hasTimeToLive(request)
+        ? PublicationAnswers.getMaxDelayMillis(request, nowMillis - request.getIssuedAtMillis())
+        : GatewayCall.NO_EXPIRY;
   }
 
   /**
-   * Restarts the TTL of the message that an unanswered attempt of this call has published. A
-   * client's own repeat changes nothing, because its first call may have been answered.
+   * Restarts the TTL of the message that an unanswered attempt of this call has published, and
+   * returns {@code success}. If the message must stay expired, the gateway reports an unknown
+   * outcome instead. A client's own repeat changes nothing, because its first call may have been
+   * answered.
    */
-  void restartTimeToLive(long messageKey) {
-    if (!request.getIsRetry() || !hasTimeToLive(request)) {
-      return;
+  Response answerRetry(Response success) {
+    if (!request.getIsRetry() || !PublicationAnswers.hasTimeToLive(request)) {
+      return success;
     }
     Channel channel = getChannel();
     BufferedMessage probe = createMessage(request.getPublishMessage());
@@ -74,11 +64,16 @@ final class MessageCommands {
           isRecordedInLog()
               || request.getIssuedAtMillis()
                   < message.getPublishTimeMillis() + SlotCommandTimes.TOLERANCE_MILLIS;
-      if (message.getKey() == messageKey && isOfThisCall) {
-        execution.getCorrelator().restartTimeToLive(channel, message);
-        return;
+      if (message.getKey() == success.getKey()
+          && isOfThisCall
+          && !execution.getCorrelator().tryRestartTimeToLive(channel, message)) {
+        return new Rejection(
+                Response.Status.REQUEST_EXPIRED,
+                "The message expired before its publication was acknowledged")
+            .toResponse();
       }
     }
+    return success;
   }
 
   /** Returns whether a rejected retry on this publish's channel may have left a request record. */
@@ -112,8 +107,7 @@ final class MessageCommands {
     for (int index = 0; index < candidates.size(); index++) {
       BufferedMessage candidate = candidates.get(index);
       if (isRecordedInLog() && candidate.getRequestId().equals(message.getRequestId())) {
-        restartTimeToLive(candidate.getKey());
-        return Response.newBuilder().setKey(candidate.getKey()).build();
+        return answerRetry(Response.newBuilder().setKey(candidate.getKey()).build());
       }
     }
     if (command.hasPredecessor() && !canFollowPredecessor(command)) {
@@ -210,7 +204,7 @@ final class MessageCommands {
             Durations.clampMillis(timeToLiveMillis),
             ByteString.copyFromUtf8(command.getMessageId()),
             command.getVariables());
-    if (isRecordedInLog() || (request.hasRequestId() && hasTimeToLive(request))) {
+    if (isRecordedInLog() || PublicationAnswers.hasTimeToLive(request)) {
       message.setRequest(
           RequestRecords.encodeId(request.getRequestId()),
           RequestRecords.getExpiryMillis(request) - nowMillis);

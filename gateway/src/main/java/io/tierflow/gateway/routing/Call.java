@@ -7,6 +7,7 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.CallIds;
+import io.tierflow.protocol.PublicationAnswers;
 import io.tierflow.protocol.schema.Request;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +153,21 @@ final class Call {
   /** Returns whether an abandoned attempt may have changed state. */
   boolean mayBeApplied() {
     return firstAbandonedAttempt != 0 && request.hasRequestId();
+  }
+
+  /**
+   * Returns whether a success would acknowledge a message whose TTL began too long ago.
+   *
+   * @param maxAgeMillis bounds the time since the leader sent the response
+   */
+  boolean isLateAnswer(long callId, long maxAgeMillis, long nowNanos) {
+    if (!PublicationAnswers.hasTimeToLive(request)) {
+      return false;
+    }
+    long startNanos = callId == getLatestCallId() ? sentNanos : submittedNanos;
+    return Math.min(maxAgeMillis, NANOSECONDS.toMillis(nowNanos - startNanos))
+        > PublicationAnswers.getMaxDelayMillis(
+            request, NANOSECONDS.toMillis(startNanos - submittedNanos));
   }
 
   boolean isSafeToRepeat() {

@@ -279,6 +279,10 @@ public final class RequestRouter {
     PartitionChannel channel = getChannel(batch.getPartitionId());
     long nowNanos = context.getNanos();
     channel.link.recordAnswer(fromNodeId);
+    long maxAgeMillis =
+        channel.clock.hasSample()
+            ? channel.clock.getMillis(nowNanos) - batch.getPartitionTimeMillis()
+            : Long.MAX_VALUE;
     if (batch.getPartitionTimeMillis() != 0) {
       channel.clock.addSample(batch.getPartitionTimeMillis(), batch.getTimeOffsetsList(), nowNanos);
       latestClock = channel.clock;
@@ -299,7 +303,7 @@ public final class RequestRouter {
       }
       Call call = calls.get(CallIds.getCallNumber(response.getCallId()));
       if (call != null) {
-        handleResponse(call, response, nowNanos);
+        handleResponse(call, response, maxAgeMillis, nowNanos);
       }
     }
     for (long callId : batch.getUnknownCallIdsList()) {
@@ -335,11 +339,16 @@ public final class RequestRouter {
     }
   }
 
-  private void handleResponse(Call call, Response response, long nowNanos) {
-    Outcome outcome = getFinalOutcome(response.getStatus());
+  private void handleResponse(Call call, Response response, long maxAgeMillis, long nowNanos) {
+    Response.Status status =
+        response.getStatus() == Response.Status.OK
+                && call.isLateAnswer(response.getCallId(), maxAgeMillis, nowNanos)
+            ? Response.Status.INTERRUPTED
+            : response.getStatus();
+    Outcome outcome = getFinalOutcome(status);
     if (outcome == null) {
       if (call.isInFlight && response.getCallId() == call.getLatestCallId()) {
-        switch (response.getStatus()) {
+        switch (status) {
           case HELD -> {
             if (response.getKey() != 0) {
               call.awaitedInstanceKey = response.getKey();
@@ -350,7 +359,7 @@ public final class RequestRouter {
             call.delayNextAttempt(nowNanos);
             repeatLostCall(call);
           }
-          default -> handleRefusal(call, response.getStatus(), nowNanos);
+          default -> handleRefusal(call, status, nowNanos);
         }
       }
     } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {

@@ -93,15 +93,17 @@ public final class Correlator {
   }
 
   /**
-   * Makes the TTL of {@code message} count from now, also for the waits that have skipped it. It
-   * stays expired if the key's state depends on that.
+   * Makes the TTL of {@code message} count from now, also for the waits and start events that have
+   * skipped it. Returns false if it stays expired, because the key's state depends on that.
    */
-  public void restartTimeToLive(Channel channel, BufferedMessage message) {
+  public boolean tryRestartTimeToLive(Channel channel, BufferedMessage message) {
     long nowMillis = execution.getTimeMillis();
-    if (channel.getUnansweredMessages().isHeld(message)
-        || (message.getExpiryMillis() <= nowMillis
-            && !ExpiryReversal.isPossible(channel, message))) {
-      return;
+    if (channel.getUnansweredMessages().isHeld(message)) {
+      return true;
+    }
+    if (message.getExpiryMillis() <= nowMillis
+        && !ExpiryReversal.isPossible(channel, message, nowMillis)) {
+      return false;
     }
     long position = message.getPosition();
     channel.getLog().restartTimeToLive(position, position + 1, nowMillis);
@@ -112,6 +114,14 @@ public final class Correlator {
         requestMatch(channel, group, 0);
       }
     }
+    for (String processId : message.getStartProcessIds()) {
+      SubscriberGroup group = channel.getGroup(processId);
+      if (ExpiryReversal.hasStartSkipped(group, position)) {
+        group.setStartPosition(position);
+        requestMatch(channel, group, 0);
+      }
+    }
+    return true;
   }
 
   /** Returns the key of the message that this transaction published, or 0. */

@@ -232,7 +232,9 @@ public final class Channel {
   public void purgeRanges(long limitMillis) {
     for (int index = 0, count = groups.loadAndCount(); index < count; index++) {
       rangePages.purgeRanges(
-          groups.getLoaded(index).getCursor(), limitMillis, log.getFirstPosition());
+          groups.getLoaded(index).getCursor(),
+          limitMillis - ExpiryReversal.RETENTION_MILLIS,
+          log.getFirstPosition());
     }
   }
 

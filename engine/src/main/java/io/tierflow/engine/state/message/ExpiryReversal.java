@@ -1,28 +1,48 @@
 package io.tierflow.engine.state.message;
 
+import io.tierflow.protocol.Limits;
 import java.util.List;
 
 /** Decides whether an expired message can become unexpired without a contradiction. */
 public final class ExpiryReversal {
+  /** For this long after its expiry, a cursor tells a skipped message from a consumed one. */
+  static final long RETENTION_MILLIS = Limits.REQUEST_RETENTION_MILLIS;
+
   private ExpiryReversal() {}
 
   /**
-   * Returns whether the id of {@code message} was not reused, and no process that has passed it can
-   * have taken it or a later message of the key.
+   * Returns whether the id of {@code message} was not reused, and no process that has skipped it
+   * can have taken a later message of the key.
    */
-  public static boolean isPossible(Channel channel, BufferedMessage message) {
-    if (isIdReused(channel.getLog(), message)) {
+  public static boolean isPossible(Channel channel, BufferedMessage message, long nowMillis) {
+    if (message.getExpiryMillis() < nowMillis - RETENTION_MILLIS
+        || isIdReused(channel.getLog(), message)) {
       return false;
     }
+    long position = message.getPosition();
+    boolean isSkipped = false;
     for (int index = 0, count = channel.getGroups().loadAndCount(); index < count; index++) {
       SubscriberGroup group = channel.getGroups().getLoaded(index);
-      if (group.getCursor().getPosition() > message.getPosition()
-          && (!channel.getCursor(group).hasSkippedAllFrom(message.getPosition())
-              || mayHaveLaterMessageOfAnotherName(channel, message))) {
-        return false;
+      MessageCursor cursor = channel.getCursor(group);
+      if (group.getCursor().getPosition() > position && !cursor.hasConsumed(position)) {
+        // A start event takes no message from a skipped range.
+        if (!cursor.hasSkippedAllFrom(position)
+            || message.getStartProcessIds().contains(group.getProcessId())) {
+          return false;
+        }
+        isSkipped = true;
       }
     }
-    return true;
+    for (String processId : message.getStartProcessIds()) {
+      isSkipped |= hasStartSkipped(channel.getGroup(processId), position);
+    }
+    return !isSkipped || !mayHaveLaterMessageOfAnotherName(channel, message);
+  }
+
+  /** Whether the start event of {@code group} has passed {@code position}, and its cursor not. */
+  public static boolean hasStartSkipped(SubscriberGroup group, long position) {
+    return group.getCursor().getPosition() <= position
+        && (group.getStartPosition() == 0 || group.getStartPosition() > position);
   }
 
   private static boolean isIdReused(MessageLog log, BufferedMessage message) {

@@ -27,7 +27,7 @@ public final class MessageCursor {
     record.pendingSubscriberKey = key;
   }
 
-  /** Valid for a message that is held or has not expired. The cursor forgets the others. */
+  /** Valid until {@link ExpiryReversal#RETENTION_MILLIS} after the message has expired. */
   public boolean hasConsumed(long position) {
     return position < record.getPosition()
         && !channel.getRangePages().containsPosition(record.skippedRanges, position);

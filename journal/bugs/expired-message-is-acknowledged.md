@@ -1,0 +1,25 @@
+# A publication was acknowledged although its message had expired
+
+**Found by** an independent test of the first 0.5.0 build. 0.4.0 has all three cases. They remained after [two](ttl-ends-before-acknowledgement.md) earlier [fixes](retry-revives-expired-message.md).
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| An answer waited 3.5 s between two nodes, and acknowledged a TTL of 2 s | Only the leader checked an answer's age | The gateway applies the same limit, and retries. The age is the smaller of the attempt's round trip and the lag of the answer's time, so a long queue at the leader causes no retry |
+| A revived start message started nothing | The start position had passed it | The revival moves that position back |
+| A wait had taken a later message instead, or the id was reused, and the retry still got OK | The revival failed silently | The call ends with an unknown outcome |
+
+The rule is now that an OK implies a running TTL. A cursor keeps its skipped ranges for the 2 minutes in which a retry can come, so it can tell a consumed message from a skipped one.
+Without that, each late retry of a message that one process had consumed would have failed.
+
+| Option for the third case, none measured | Outcome |
+| --- | --- |
+| Hold each TTL until the gateway confirms the answer | A second transaction and write for each publication |
+| Publish the message again, behind the later one | A feed loses its order, and a process that took the original gets it twice |
+| **Report an unknown outcome** | Chosen. It is true, needs no new status, and a gateway of 0.4.0 understands it |
+
+**Cost.** A comparison per answer. Skipped ranges stay as long as the request records of their messages. An answer that is over 500 ms late costs a second transaction.
+
+**Open.** A TTL can begin up to 1 s before the gateway's answer, or by the delay that also meets the retry, and no node can see a delay between the gateway and the client.
+`ttlStartsAtAnAnswerThatTheNetworkDelays`, with a lasting 450 ms and a TTL of 300 ms, is still expected to fail.
+
+**Tests.** `RetriedPublicationTest` and `HeldEffectSimulationTest.ttlStartsAtAnAnswerThatWaitsAtAPausedGateway`.

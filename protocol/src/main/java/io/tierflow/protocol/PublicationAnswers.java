@@ -1,0 +1,33 @@
+package io.tierflow.protocol;
+
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.RequestOrBuilder;
+
+/**
+ * A TTL starts at the answer. The leader and the gateway therefore each replace an answer that has
+ * reached them late by a retry, which restarts the TTL.
+ */
+public final class PublicationAnswers {
+  private static final long TOLERANCE_MILLIS = 500;
+
+  private PublicationAnswers() {}
+
+  /** Whether {@code request} is a publication whose TTL a retry restarts. */
+  public static boolean hasTimeToLive(RequestOrBuilder request) {
+    PublishMessage command = request.getPublishMessage();
+    return command.getTimeToLiveMillis() > 0
+        && !command.getRequireCorrelation()
+        && request.hasRequestId();
+  }
+
+  /**
+   * A retry's answer may take as long as all earlier attempts together, which is {@code
+   * elapsedMillis}. Each replacement thus doubles the limit, and a constant delay costs one retry.
+   */
+  public static long getMaxDelayMillis(RequestOrBuilder request, long elapsedMillis) {
+    long halfMillis =
+        Math.min(request.getPublishMessage().getTimeToLiveMillis() / 2, Integer.MAX_VALUE);
+    return Math.max(
+        TOLERANCE_MILLIS, request.getIsRetry() ? Math.max(halfMillis, elapsedMillis) : 0);
+  }
+}
