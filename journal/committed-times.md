@@ -20,7 +20,7 @@ a command between slots carried that time as a delay, `sent_at - start`, which t
 1. **Conversion** (`SlotCommandTimes.toReceiverMillis`). A command is sent before it arrives, and after the probe that it answers. That bounds the difference of the clocks, and the receiver takes the value in those bounds that is nearest to 0.
    With equal clocks that is 0 after any delay. Once a probe has shown that they differ, it takes the earlier bound, whose error keeps the message.
    A wait can still be late by the difference, if the receiver's clock is behind and a delay hides that.
-2. **Probes** only measure. An open that seems 500 ms old or early gets one if its channel has a message that may have expired since. A delivery gets one from 2 s, the size of a step of the calendar, so that a queue under overload does not double the deliveries.
+2. **Probes** only measure, and [a slow one may be repeated](bugs/delayed-probe-hides-clock-difference.md). An open that seems 500 ms old or early gets one if its channel has a message that may have expired since. A delivery gets one from 2 s, the size of a step of the calendar, so that a queue under overload does not double the deliveries.
 3. **Tokens** (`TokenTimes`). An input that is older than its instance's clock is a *late step*, and counts from its own time. A join stores the time of each waiting token, and a scope that of its latest completion. A token that passes either takes the later time.
    An inclusive join also stores when a token that could reach it last went elsewhere. My first version used the whole scope, whose unrelated branches then postponed the wait.
    Other steps read none of this. Release 0.3.0 had such times without the clock, and they could not order inputs; the clock still does that.

@@ -60,6 +60,7 @@ final class ControlLeader {
   private final MetadataPublisher publisher;
   private final MemberMonitor members;
   private final PurgeWatermark watermark;
+  private final TimeComparison times;
   private final CheckpointCounter checkpoints;
   private final EventRetention eventRetention;
   private final DefinitionReclaimer reclaimer;
@@ -106,6 +107,7 @@ final class ControlLeader {
     publisher = new MetadataPublisher(channel, session.getTerm(), committed);
     members = new MemberMonitor(state, channel, settings.replacementDelayMillis());
     watermark = new PurgeWatermark(state, channel);
+    times = new TimeComparison(state);
     eventRetention = new EventRetention(state);
     checkpoints =
         new CheckpointCounter(
@@ -295,6 +297,7 @@ final class ControlLeader {
       mover.applyReport(report);
       eventRetention.addReport(report);
       watermark.addReport(report, tagged.getPurgeRound());
+      times.addReport(report, channel.getNowMillis());
       reclaimer.addReferences(report.getReferences());
       backups.onReport(report);
     }
@@ -324,6 +327,7 @@ final class ControlLeader {
     scheduleTick();
     elapsedMillis += TICK_MILLIS;
     members.onTick(TICK_MILLIS);
+    times.onTick(TICK_MILLIS);
     long previousCheckpoint = state.getHeader().getCheckpoint();
     if (watermark.onTick(TICK_MILLIS)) {
       // Both have the same period. In one entry, the checkpoint adds no write to an idle cluster.

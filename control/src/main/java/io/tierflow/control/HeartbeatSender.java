@@ -34,7 +34,8 @@ final class HeartbeatSender {
    * @param purgeRound the round that had begun when the group's previous report arrived. A report
    *     comes from another thread, so it may be older than the round at its own arrival.
    */
-  private record Entry(GroupReport report, long purgeRound, long purgeRoundAtArrival) {}
+  private record Entry(
+      GroupReport report, long purgeRound, long purgeRoundAtArrival, long arrivalMillis) {}
 
   private final ControlChannel channel;
   private final MetadataCopy copy;
@@ -114,7 +115,11 @@ final class HeartbeatSender {
     }
     entryByGroup.put(
         report.getGroupId(),
-        new Entry(report, previous == null ? 0 : previous.purgeRoundAtArrival(), purgeRound));
+        new Entry(
+            report,
+            previous == null ? 0 : previous.purgeRoundAtArrival(),
+            purgeRound,
+            channel.getNowMillis()));
     if (!isRecorded(report) || (previous != null && hasFinishedStep(previous.report(), report))) {
       requestHeartbeat();
     }
@@ -168,7 +173,12 @@ final class HeartbeatSender {
       heartbeat.setHealth(health);
     }
     for (Entry entry : entryByGroup.values()) {
-      heartbeat.addReportsBuilder().setReport(entry.report()).setPurgeRound(entry.purgeRound());
+      GroupReport.Builder report = entry.report().toBuilder();
+      if (report.getTimeMillis() != 0) {
+        report.setTimeMillis(
+            report.getTimeMillis() + channel.getNowMillis() - entry.arrivalMillis());
+      }
+      heartbeat.addReportsBuilder().setReport(report).setPurgeRound(entry.purgeRound());
     }
     sentMillis = channel.getNowMillis();
     awaitingAnswer = true;

@@ -193,7 +193,7 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
-  public void executeSlotCommand(ByteString payload, Transaction transaction) {
+  public void executeSlotCommand(ByteString payload, long queueMillis, Transaction transaction) {
     SlotCommand command =
         SlotCommandTimes.shiftTimes(
             Records.parseRecord(SlotCommand.parser(), payload),
@@ -211,7 +211,7 @@ public final class WorkflowEngine implements Engine {
         transaction,
         execution -> {
           if (mailboxKey.isEmpty() || execution.getState().tryLoadMailbox(mailboxKey)) {
-            new SlotCommands(execution).receiveCommand(command);
+            new SlotCommands(execution).receiveCommand(command, queueMillis);
             execution.finishExecution();
           }
         });

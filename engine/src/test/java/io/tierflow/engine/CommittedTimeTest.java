@@ -86,10 +86,7 @@ class CommittedTimeTest extends EngineFixture {
   void differenceOfTheChannelsClockChangesNoResult(
       long leadMillis, long ttlMillis, String expectedId) {
     long key = deployAndStart(VARIABLES, connectItems(START, REMOTE_WAIT, LAST_WAIT, RECEIVED));
-    // The expired message is retained while this open is lost.
-    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("blocked"));
-    client.deployResource(createProcess("other", connectItems(START, LAST_WAIT)));
-    client.createHeldInstance("other", "elsewhere", "{'key':'blocked'}");
+    retainExpiredMessages();
     client.publishMessage("stop", "k", ttlMillis, "{}");
     cluster.slotCommandInterceptor =
         payload -> {
@@ -147,6 +144,67 @@ class CommittedTimeTest extends EngineFixture {
     cluster.runFor(90_000);
 
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  /** The sender's clock is 20 s behind, and the delay of the first probes would hide that. */
+  @ParameterizedTest
+  @CsvSource({
+    "OPEN, 2500, 0",
+    "OPEN, 5100, 1",
+    "DELIVERY, 2500, 0",
+    "DELIVERY, 5100, 1",
+    "SIGNAL, 2500, 0",
+    "SIGNAL, 5100, 1"
+  })
+  void delayedProbeDoesNotHideADifferenceOfTheClocks(
+      SlotCommand.CommandCase type, long ttlMillis, int expectedJobCount) {
+    cluster.hasTimeDifference = true;
+
+    assertThat(countJobsAfterDelayedProbes(type, ttlMillis)).isEqualTo(expectedJobCount);
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs behind the expired message")
+  void differenceThatTheClusterHasNotSeenChangesNoResult() {
+    assertThat(countJobsAfterDelayedProbes(SlotCommand.CommandCase.OPEN, 2_500))
+        .as("jobs behind the expired message")
+        .isZero();
+  }
+
+  private int countJobsAfterDelayedProbes(SlotCommand.CommandCase type, long ttlMillis) {
+    String start = createNode("startEvent", "start", createMessage("order"));
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            switch (type) {
+              case OPEN -> connectItems(START, LAST_WAIT, RECEIVED);
+              case DELIVERY -> connectItems(START, REMOTE_WAIT, LAST_WAIT, RECEIVED);
+              default -> connectItems(start, LAST_WAIT, RECEIVED);
+            }));
+    if (type == SlotCommand.CommandCase.DELIVERY) {
+      client.createInstance(PROCESS, "k", VARIABLES);
+    }
+    retainExpiredMessages();
+    client.publishMessage("stop", "k", ttlMillis, "{}");
+    cluster.runFor(5_000);
+    cluster.slotCommandInterceptor =
+        payload -> {
+          SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
+          boolean isLate = command.getCommandCase() == type;
+          return SlotCommandTimes.shiftTimes(command, isLate ? -20_000 : 0).toByteString();
+        };
+    cluster.minDelayMillis = 25_000;
+
+    switch (type) {
+      case OPEN -> client.createHeldInstance(PROCESS, "elsewhere", VARIABLES);
+      case DELIVERY ->
+          client.submitHeldRequest(client.createPublishRequest("scan", "remote", 1, "{}"));
+      default -> client.submitHeldRequest(client.createPublishRequest("order", "", 0, VARIABLES));
+    }
+    cluster.runFor(80_000);
+    cluster.minDelayMillis = 0;
+    cluster.runFor(10_000);
+    return client.activateJobs("received").size();
   }
 
   @Test
@@ -254,6 +312,13 @@ class CommittedTimeTest extends EngineFixture {
 
     assertThat(client.getActiveElementIds(client.createInstance(PROCESS, "k", VARIABLES)))
         .containsExactly("last");
+  }
+
+  /** No expired message is purged while this open is lost. */
+  private void retainExpiredMessages() {
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("blocked"));
+    client.deployResource(createProcess("other", connectItems(START, LAST_WAIT)));
+    client.createHeldInstance("other", "elsewhere", "{'key':'blocked'}");
   }
 
   /** "scan" is matched at 0 s, "stop" expires at 2 s, and an unrelated timer fires at 3 s. */

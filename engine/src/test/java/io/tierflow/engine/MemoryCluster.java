@@ -101,6 +101,7 @@ final class MemoryCluster {
   double lossProbability;
   double duplicationProbability;
   int minDelayMillis;
+  boolean hasTimeDifference;
   int maxDelayMillis;
 
   /** Commands to one partition queue for this long each, before their other delays. */
@@ -412,6 +413,11 @@ final class MemoryCluster {
     }
 
     @Override
+    public boolean hasTimeDifference() {
+      return hasTimeDifference;
+    }
+
+    @Override
     public long getPurgeWatermarkMillis() {
       return watermarkMillis;
     }
@@ -536,12 +542,13 @@ final class MemoryCluster {
       copyCount += random.nextDouble() < duplicationProbability ? 1 : 0;
       for (int copy = 0; copy < copyCount; copy++) {
         // A duplicate may arrive long after the commands that followed the original.
+        long queueMillis = reserveServiceMillis(slot);
         scheduleAction(
-            reserveServiceMillis(slot)
+            queueMillis
                 + minDelayMillis
                 + slotCommandHoldMillis.getAsLong()
                 + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
-            () -> executeSlotCommand(slot, slotCommandInterceptor.apply(payload)));
+            () -> executeSlotCommand(slot, slotCommandInterceptor.apply(payload), queueMillis));
       }
     }
 
@@ -554,10 +561,12 @@ final class MemoryCluster {
       return delayMillis;
     }
 
-    private void executeSlotCommand(int slot, ByteString payload) {
+    private void executeSlotCommand(int slot, ByteString payload, long queueMillis) {
       try {
         executeTransaction(
-            slot, transaction -> getOwner(slot).engine.executeSlotCommand(payload, transaction));
+            slot,
+            transaction ->
+                getOwner(slot).engine.executeSlotCommand(payload, queueMillis, transaction));
       } catch (IllegalStateException failure) {
         taskFailureListener.accept(failure);
         getOwner(slot).engine.onSlotCommandFailed(slot, payload, failure);

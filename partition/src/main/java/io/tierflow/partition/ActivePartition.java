@@ -312,6 +312,9 @@ final class ActivePartition {
             .setCheckpoint(state.counters.causalContext.getCheckpoint())
             .setEventBytes(state.eventBuffer.getWrittenBytes())
             .setStateBytes(stateBytes);
+    if (state.counters.causalContext.getFeatureLevel() >= 5) {
+      builder.setTimeMillis(state.counters.timeMillis);
+    }
     Optional.ofNullable(referenceScanner)
         .map(ReferenceScanner::getResult)
         .ifPresent(builder::setReferences);

@@ -80,7 +80,7 @@ record CounterEngine(EngineHost host, BooleanSupplier startEventsPending) implem
   }
 
   @Override
-  public void executeSlotCommand(ByteString payload, Transaction transaction) {
+  public void executeSlotCommand(ByteString payload, long queueMillis, Transaction transaction) {
     PublishMessage.Builder message =
         PublishMessage.newBuilder().setCorrelationKey("key").setMessageIdBytes(payload);
     executeRequest(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
@@ -19,6 +20,7 @@ import io.tierflow.simulation.workload.CaseFactory;
 import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.StateGraphCaseType;
 import io.tierflow.simulation.workload.SuccessionCaseType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random models and histories, which must be linearizable whichever slots their keys are in. */
@@ -193,6 +196,25 @@ class HeldEffectSimulationTest {
     assertThat(isConsumedByALaterWait(scenario, "buffered", 300)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 2100, true", "5, 900, false", "4, 2100, false"})
+  void metadataShowsADifferenceBetweenTwoPartitionsClocks(
+      int featureLevel, long skewMillis, boolean isShown) {
+    ClusterSettings defaults = ClusterSettings.createDefault(2, 2).withReplicationFactor(1);
+    Scenario scenario =
+        new Scenario(1, defaults, FeatureLevels.SUPPORTED.toBuilder().setMax(featureLevel).build());
+    scenario.cluster.tolerateClockError(Duration.ofMillis(skewMillis));
+    List<Machine> machines = List.of(scenario.cluster.getMachine(1));
+
+    ClockErrorTest.restartMachines(scenario, machines, Duration.ofMillis(-skewMillis));
+    scenario.runForMillis(7_000);
+    assertThat(scenario.cluster.getNewestMetadata().getHasTimeDifference()).isEqualTo(isShown);
+
+    ClockErrorTest.restartMachines(scenario, machines, Duration.ZERO);
+    scenario.runForMillis(7_000);
+    assertThat(scenario.cluster.getNewestMetadata().getHasTimeDifference()).isFalse();
+  }
+
   @Test
   void ttlStartsAtTheAnswerOfAPublicationWhoseCommitStalls() {
     Scenario scenario = new Scenario(1, 3, 1);
@@ -227,6 +249,28 @@ class HeldEffectSimulationTest {
     assertThat(published).singleElement().matches(CallResult::isOk);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ttlStartsAtAnAnswerThatWaitsAtAPausedGateway(boolean hasEarlierCall) {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    if (hasEarlierCall) {
+      scenario.callGateway(
+          gateway, Commands.publishMessage("event", "other", 0, Commands.createVariables("")));
+    }
+    List<CallResult> published =
+        scenario.startCall(
+            gateway, Commands.publishMessage("event", "key", 700, Commands.createVariables("")));
+    scenario.scheduler.runFor(Duration.ofNanos(300_000));
+    gateway.getNode().process().setPaused(true);
+    scenario.runForMillis(900);
+    gateway.getNode().process().setPaused(false);
+    assertThat(scenario.waitForResult(published).isOk()).isTrue();
+
+    assertThat(isConsumedByAWait(scenario, "key")).isTrue();
+  }
+
+  /** The delay is within the tolerance, and would also meet each retry. */
   @Test
   @ExpectedFailure(message = "consumed after a delayed answer")
   void ttlStartsAtAnAnswerThatTheNetworkDelays() {

@@ -27,8 +27,11 @@ public interface Engine {
     return false;
   }
 
-  /** Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot. */
-  void executeSlotCommand(ByteString payload, Transaction transaction);
+  /**
+   * Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot, and that
+   * reached this partition {@code queueMillis} ago.
+   */
+  void executeSlotCommand(ByteString payload, long queueMillis, Transaction transaction);
 
   /** {@link #executeSlotCommand} has thrown {@code failure}, and has left no mutation. */
   default void onSlotCommandFailed(int slot, ByteString payload, RuntimeException failure) {}

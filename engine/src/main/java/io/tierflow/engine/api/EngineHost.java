@@ -46,6 +46,11 @@ public interface EngineHost {
   /** For resend intervals and expiry of volatile state, which must not follow clock jumps. */
   long getMonotonicMillis();
 
+  /** Whether the control leader has seen partitions whose calendar times differ. */
+  default boolean hasTimeDifference() {
+    return false;
+  }
+
   /** Messages that expired before this calendar time can no longer match a delayed subscription. */
   long getPurgeWatermarkMillis();
 

@@ -1,5 +1,6 @@
 package io.tierflow.engine.codec;
 
+import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.SlotCommand;
@@ -12,6 +13,9 @@ import io.tierflow.engine.schema.ThrownSignal;
 public final class SlotCommandTimes {
   /** Times of two partitions that differ by less than this have no order. */
   public static final long TOLERANCE_MILLIS = 500;
+
+  /** A converted time is at most this early. A smaller difference of clocks is not measured. */
+  public static final long MAX_ERROR_MILLIS = 2_000;
 
   private static final int MIN_PROBE_FEATURE_LEVEL = 5;
 
@@ -37,12 +41,35 @@ public final class SlotCommandTimes {
   /**
    * Returns whether {@code command} seems to have been sent at least {@code ageMillis} before or
    * after its arrival. Only a copy that answers a probe separates its delay from the difference of
-   * the clocks.
+   * the clocks, and only if that exchange was not delayed itself. A delayed one is repeated only
+   * while some clocks differ, so that a lasting delay alone stops nothing.
+   *
+   * @param queueMillis see {@link #getCertainQueueMillis}
    */
-  public static boolean needsProbe(SlotCommand command, long ageMillis, Transaction transaction) {
-    return command.getProbeMillis() == 0
-        && Math.abs(transaction.getTimeMillis() - command.getSentAtMillis()) >= ageMillis
-        && transaction.getFeatureLevel() >= MIN_PROBE_FEATURE_LEVEL;
+  public static boolean needsProbe(
+      SlotCommand command,
+      long ageMillis,
+      long queueMillis,
+      EngineHost host,
+      Transaction transaction) {
+    long nowMillis = transaction.getTimeMillis();
+    long sentMillis = command.getSentAtMillis();
+    boolean isUncertain =
+        command.getProbeMillis() == 0
+            ? Math.abs(nowMillis - sentMillis) >= ageMillis
+            : host.hasTimeDifference()
+                && nowMillis - queueMillis - toReceiverMillis(command, sentMillis, nowMillis)
+                    > MAX_ERROR_MILLIS;
+    return isUncertain && transaction.getFeatureLevel() >= MIN_PROBE_FEATURE_LEVEL;
+  }
+
+  /**
+   * Returns the part of a command's time in its receiver's queue that the slot's time certainly
+   * includes. It is left out of a probe's round trip, or a long queue would repeat all probes and
+   * never shrink.
+   */
+  public static long getCertainQueueMillis(long measuredMillis) {
+    return Math.max(0, measuredMillis - TOLERANCE_MILLIS);
   }
 
   public static SlotCommand shiftTimes(SlotCommand command, long shiftMillis) {

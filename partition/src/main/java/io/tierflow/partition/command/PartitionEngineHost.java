@@ -66,6 +66,11 @@ public final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public boolean hasTimeDifference() {
+    return state.environment.metadata.getHasTimeDifference();
+  }
+
+  @Override
   public long getPurgeWatermarkMillis() {
     // A watermark in the future dates from a clock error, and the next one will be lower.
     long watermarkMillis = state.environment.metadata.getPurgeWatermarkMillis();

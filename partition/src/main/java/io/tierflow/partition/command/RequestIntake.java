@@ -256,16 +256,17 @@ public final class RequestIntake {
             new AttemptSample(call.gateway, callId, arrivalNanos, startNanos, getNanos()));
       }
     }
+  }
 
-    private long getNanos() {
-      return state.environment.context.loop().getMonotonicNanos();
-    }
+  private long getNanos() {
+    return state.environment.context.loop().getMonotonicNanos();
   }
 
   private final class RemoteSlotCommand extends Command {
     private final int fromNodeId;
     private final ByteString payload;
     private final @Nullable SlotCommandId id;
+    private final long arrivalNanos = getNanos();
 
     RemoteSlotCommand(int fromNodeId, SlotCommand command, @Nullable SlotCommandId id) {
       super(command.getSlot(), command.getSlot(), command.getPayload().size());
@@ -288,7 +289,7 @@ public final class RequestIntake {
 
     @Override
     protected void executeCommand(Transaction transaction) {
-      engine.executeSlotCommand(payload, transaction);
+      engine.executeSlotCommand(payload, (getNanos() - arrivalNanos) / 1_000_000, transaction);
     }
 
     @Override

@@ -13,12 +13,14 @@ import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.InstanceClock;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 
 /**
@@ -128,6 +130,28 @@ public final class Signals {
           signal.getSerializedSize(),
           task);
     }
+  }
+
+  /** Returns true if it has asked for a new copy of a start, which replaces {@code command}. */
+  public boolean tryProbeClock(SlotCommand command, long queueMillis) {
+    ThrownSignal signal = command.getSignal();
+    if (!signal.hasStart()
+        || !SlotCommandTimes.needsProbe(
+            command,
+            SlotCommandTimes.MAX_ERROR_MILLIS,
+            queueMillis,
+            execution.getServices().host(),
+            execution.getTransaction())
+        || isPublished(signal)) {
+      return false;
+    }
+    execution.sendSlotCommand(
+        Keys.getSlot(signal.getOutboxId()),
+        SlotCommand.newBuilder()
+            .setSubscription(SubscriptionAddress.newBuilder().setKey(signal.getOutboxId()))
+            .setRefreshDelivery(true)
+            .setProbeMillis(execution.getTimeMillis()));
+    return true;
   }
 
   public void onAcknowledged(long outboxId) {

@@ -29,12 +29,6 @@ public final class SubscriptionCommands {
   /** An open that fails is repeated for this long, during which its wait misses no message. */
   private static final long MAX_FAILING_OPEN_MILLIS = 30_000;
 
-  /**
-   * A delivery that seems this old or early costs a round trip. A smaller difference of the clocks
-   * is not measured.
-   */
-  private static final long MIN_PROBED_AGE_MILLIS = 2_000;
-
   private final MessageContext execution;
   private final SlotCommand command;
   private final SubscriptionAddress address;
@@ -91,11 +85,12 @@ public final class SubscriptionCommands {
   }
 
   /** Answers a probe with a new copy of the open. */
-  public void refreshOpen() {
+  public void refreshOpen(long queueMillis) {
     OutboxRecord entry = findOpenEntry();
     if (entry != null) {
       SlotCommand.Builder open = entry.getCommand().toBuilder();
-      open.setSentAtMillis(execution.getTimeMillis()).setProbeMillis(command.getProbeMillis());
+      open.setSentAtMillis(execution.getTimeMillis())
+          .setProbeMillis(SlotCommandTimes.shiftTime(command.getProbeMillis(), queueMillis));
       open.getOpenBuilder().setIsRefreshed(true);
       sendAnswer(open);
     }
@@ -146,8 +141,13 @@ public final class SubscriptionCommands {
   }
 
   /** Returns true if it has asked for a new copy of the delivery, which replaces this one. */
-  public boolean tryProbeClock() {
-    if (!SlotCommandTimes.needsProbe(command, MIN_PROBED_AGE_MILLIS, execution.getTransaction())) {
+  public boolean tryProbeClock(long queueMillis) {
+    if (!SlotCommandTimes.needsProbe(
+        command,
+        SlotCommandTimes.MAX_ERROR_MILLIS,
+        queueMillis,
+        execution.getServices().host(),
+        execution.getTransaction())) {
       return false;
     }
     Subscription subscription =
