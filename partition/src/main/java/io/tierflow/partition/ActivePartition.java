@@ -71,9 +71,9 @@ final class ActivePartition {
     reportTrigger = new BatchTrigger(state.environment.context.loop(), 0, this::sendReport);
     fence = new PrimaryFence(state);
     deployments =
-        new DeploymentInstaller(state, engine, fence::isServing, reportTrigger::requestRun);
+        new DeploymentInstaller(state, engine, fence::isServing, this::isReleasing, reportTrigger::requestRun);
     dictionaryRemover = new DictionaryRemover(state);
-    handoffSource = new HandoffSource(state, engine, reportTrigger::requestRun);
+    handoffSource = new HandoffSource(state, engine, deployments::areDeploymentsEffective, reportTrigger::requestRun);
     handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
     backupSource =
         new BackupSource(state, deployments::hasPendingReclamation, reportTrigger::requestRun);
@@ -245,6 +245,10 @@ final class ActivePartition {
     } else if (state.session.getCommittedAssignment().getEpoch() != reportedAssignmentEpoch) {
       reportTrigger.requestRun();
     }
+  }
+
+  private boolean isReleasing(SlotMove move) {
+    return handoffSource.isReleasing(move);
   }
 
   private void advanceControlOrders() {

@@ -12,17 +12,23 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Reclamation;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies the control tier's deployments into the partition's log, in order and in steps. The header
  * holds the position of the next step, so a new leader continues where its predecessor stopped.
+ *
+ * <p>Each deployment updates the start events of each slot before the next one, also while the slot
+ * moves. So a slot changes its owner only between equal, effective sequences: the target installs
+ * only what the source has reported, and the source installs nothing during the release.
  */
 final class DeploymentInstaller {
   private static final Logger LOG = LoggerFactory.getLogger(DeploymentInstaller.class);
@@ -31,6 +37,7 @@ final class DeploymentInstaller {
   private final PartitionState state;
   private final Engine engine;
   private final BooleanSupplier isEngineTicking;
+  private final Predicate<SlotMove> isReleasing;
   private final Runnable onProgress;
 
   /** Those of the installation in progress, and of finished ones that the store lacks. */
@@ -44,7 +51,8 @@ final class DeploymentInstaller {
   private String failure = "";
 
   DeploymentInstaller(
-      PartitionState state, Engine engine, BooleanSupplier isEngineTicking, Runnable onProgress) {
+      PartitionState state, Engine engine, BooleanSupplier isEngineTicking, Predicate<SlotMove> isReleasing, Runnable onProgress) {
+    this.isReleasing = isReleasing;
     this.isEngineTicking = isEngineTicking;
     this.state = state;
     this.engine = engine;
@@ -59,6 +67,14 @@ final class DeploymentInstaller {
   /** Its report acknowledges the deployments. The control tier keeps the maximum. */
   long getEffectiveSequence() {
     return effectiveSequence;
+  }
+
+  /** Whether slots can leave without the loss of an update of their start events. */
+  boolean areDeploymentsEffective() {
+    return !isEngineTicking.getAsBoolean()
+        || (effectiveSequence == state.counters.deploymentSequence
+            && !isInstalling
+            && state.counters.deploymentPosition == 0);
   }
 
   boolean hasPendingReclamation() {
@@ -81,7 +97,8 @@ final class DeploymentInstaller {
     Metadata metadata = state.environment.metadata;
     if (isInstalling
         || state.counters.deploymentSequence >= metadata.getDeploymentsCount()
-        || state.environment.getMonotonicMillis() < earliestRetryMillis) {
+        || state.environment.getMonotonicMillis() < earliestRetryMillis
+        || isWaitingForMove()) {
       return;
     }
     isInstalling = true;
@@ -90,6 +107,33 @@ final class DeploymentInstaller {
     reservations.add(
         state.environment.installationBudget.reserveBytes(
             sizeBytes, () -> prepareInstallation(summary)));
+  }
+
+  /**
+   * No move can hold a deployment that a restored log must repeat before it serves, or a reclamation,
+   * for which the moves wait themselves.
+   */
+  private boolean isWaitingForMove() {
+    int partitionId = state.getPartitionId();
+    for (SlotMove move : state.environment.metadata.getMovesList()) {
+      boolean isActive =
+          move.getPhase() == SlotMove.Phase.MOVING || move.getPhase() == SlotMove.Phase.CANCELLING;
+      boolean isHolding =
+          move.getTargetPartitionId() == partitionId
+              ? !hasReportedNext(move.getSourcePartitionId())
+              : move.getSourcePartitionId() == partitionId && isReleasing.test(move);
+      if (isActive && isHolding) {
+        return !hasReportedNext(partitionId) && !hasPendingReclamation();
+      }
+    }
+    return false;
+  }
+
+  /** Whether the metadata records this partition's next deployment for {@code partitionId}. */
+  private boolean hasReportedNext(int partitionId) {
+    return state.environment.metadata.getGroupsList().stream()
+        .filter(group -> group.getGroupId() == partitionId)
+        .anyMatch(group -> group.getDeploymentSequence() > state.counters.deploymentSequence);
   }
 
   void close() {

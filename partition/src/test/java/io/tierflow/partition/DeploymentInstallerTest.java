@@ -8,9 +8,23 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Objects;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.protocol.schema.MoveReport;
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
 
 class DeploymentInstallerTest {
+  private static final SlotMove MOVE =
+      SlotMove.newBuilder()
+          .setEpoch(1)
+          .setSlots(Slots.createRange(0, 8))
+          .setSourcePartitionId(1)
+          .setTargetPartitionId(2)
+          .build();
+
   private static final ByteString STEP_LOG_KEY =
       StorageKeys.getPrefix(StorageKeys.DEFINITION_NAMESPACE);
 
@@ -50,19 +64,49 @@ class DeploymentInstallerTest {
     assertThat(fixture.getReport(1).getDeploymentSequence()).isEqualTo(2);
   }
 
-  /** The engine updates the start events of a slot that arrives after the acknowledgement. */
   @Test
-  @ExpectedFailure(message = "installed resources")
-  void theNextDeploymentWaitsForTheStartEventsOfAnAcquiredSlot() {
+  void slotsLeaveOnlyOnceTheirStartEventsAreUpdatedAndTheTargetFollowsTheSource() {
     PartitionFixture fixture = new PartitionFixture(1);
+    fixture.isUpdatingStartEvents = true;
+    fixture.publishMove(MOVE, SlotMove.Phase.MOVING);
     fixture.publishDeployment(createDeployment(0, "a"));
     fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(fixture.hasReported(1, MOVE, MoveReport.Step.COPYING)).isTrue();
+    assertThat(readStepLog(fixture, 2)).isEmpty();
 
-    fixture.isUpdatingStartEvents = true;
-    fixture.publishDeployment(createDeployment(0, "b"));
+    fixture.isUpdatingStartEvents = false;
     fixture.scheduler.runFor(Duration.ofSeconds(1));
+    fixture.publishDeployment(createDeployment(0, "b"));
+    fixture.publishDeploymentSequences();
+    fixture.awaitReport(2, MOVE, MoveReport.Step.ACQUIRED);
 
-    assertThat(readStepLog(fixture, 1)).as("installed resources").isEqualTo("a");
+    assertThat(readStepLog(fixture, 1) + readStepLog(fixture, 2)).isEqualTo("aa");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherPartitionInstallsADeploymentWhileTheSlotsHaveNoOwner(boolean hasNewLeaders) {
+    PartitionFixture fixture = new PartitionFixture(1);
+    fixture.publishMove(MOVE, SlotMove.Phase.MOVING);
+    fixture.scheduler.waitUntil(
+        "the first acknowledgement",
+        () -> fixture.handoffMessages.stream().anyMatch(each -> each.getHandoff().hasAck()),
+        Duration.ofSeconds(5));
+    fixture.handoffLossProbability = 1;
+    fixture.awaitReport(1, MOVE, MoveReport.Step.RELEASED);
+    if (hasNewLeaders) {
+      List.of(1, 2).forEach(fixture::startNewTerm);
+    }
+
+    fixture.publishDeployment(createDeployment(0, "a"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(readStepLog(fixture, 1) + readStepLog(fixture, 2)).isEmpty();
+
+    fixture.handoffLossProbability = 0;
+    fixture.awaitReport(2, MOVE, MoveReport.Step.ACQUIRED);
+    fixture.publishMove(MOVE, SlotMove.Phase.COMPLETED);
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(readStepLog(fixture, 1) + readStepLog(fixture, 2)).isEqualTo("aa");
   }
 
   @Test

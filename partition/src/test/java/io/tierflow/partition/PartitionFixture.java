@@ -10,6 +10,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.AttemptTiming;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
@@ -117,6 +118,14 @@ final class PartitionFixture implements Network, ReportSink {
 
   void publishDeployment(Deployment.Builder summary) {
     host.onMetadata(metadata.addDeployments(summary).build());
+  }
+
+  /** Does what the control leader does with the reported deployments. */
+  void publishDeploymentSequences() {
+    for (Group.Builder group : metadata.getGroupsBuilderList()) {
+      group.setDeploymentSequence(getReport(group.getGroupId()).getDeploymentSequence());
+    }
+    host.onMetadata(metadata.build());
   }
 
   void publishReferenceScan(long scanId) {

@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.SlotMove;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Drives the moves that leave this partition. Each decision compares the move's epoch with the slot
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 public final class HandoffSource {
   private final PartitionState state;
   private final Engine engine;
+  private final BooleanSupplier areDeploymentsEffective;
   private final Runnable onStepChanged;
   private final Map<Long, OutgoingHandoff> handoffByEpoch = new TreeMap<>();
 
@@ -26,9 +28,10 @@ public final class HandoffSource {
 
   private long attemptCount;
 
-  public HandoffSource(PartitionState state, Engine engine, Runnable onStepChanged) {
+  public HandoffSource(PartitionState state, Engine engine, BooleanSupplier areDeploymentsEffective, Runnable onStepChanged) {
     this.state = state;
     this.engine = engine;
+    this.areDeploymentsEffective = areDeploymentsEffective;
     this.onStepChanged = onStepChanged;
   }
 
@@ -41,6 +44,13 @@ public final class HandoffSource {
     }
     copiedBytesByEpoch.keySet().retainAll(moves.stream().map(SlotMove::getEpoch).toList());
     moves.forEach(this::advanceMove);
+  }
+
+  /** Whether the slots of {@code move} are released, or wait only for the target's deployments. */
+  public boolean isReleasing(SlotMove move) {
+    OutgoingHandoff handoff = handoffByEpoch.get(move.getEpoch());
+    return getStep(move) == MoveReport.Step.RELEASED
+        || (handoff != null && handoff.isAwaitingDeployments());
   }
 
   public void onAck(HandoffAck ack) {
@@ -116,7 +126,7 @@ public final class HandoffSource {
     OutgoingHandoff handoff = handoffByEpoch.get(move.getEpoch());
     if (handoff == null || handoff.needsNewAttempt()) {
       closeHandoff(move.getEpoch());
-      handoff = new OutgoingHandoff(state, move, ++attemptCount, () -> releaseSlots(move));
+      handoff = new OutgoingHandoff(state, move, ++attemptCount, areDeploymentsEffective, () -> releaseSlots(move));
       handoffByEpoch.put(move.getEpoch(), handoff);
       handoff.start();
     }

@@ -1,5 +1,7 @@
 package io.tierflow.partition.handoff;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.protocol.schema.HandoffAck;
 import io.tierflow.protocol.schema.HandoffAttempt;
@@ -9,6 +11,7 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.CopyThrottle;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,7 @@ final class OutgoingHandoff {
   private final PartitionState state;
   private final SlotMove move;
   private final HandoffAttempt attempt;
+  private final BooleanSupplier areDeploymentsEffective;
   private final Runnable releaseSlots;
   private final SlotCopyStream stream;
   private final ArrayDeque<HandoffChunk> unacknowledgedChunks = new ArrayDeque<>();
@@ -66,9 +70,10 @@ final class OutgoingHandoff {
   private long headerUptimeMillis;
 
   /** {@code releaseSlots} adds the release to the next entry. */
-  OutgoingHandoff(PartitionState state, SlotMove move, long attemptNumber, Runnable releaseSlots) {
+  OutgoingHandoff(PartitionState state, SlotMove move, long attemptNumber, BooleanSupplier areDeploymentsEffective, Runnable releaseSlots) {
     this.state = state;
     this.move = move;
+    this.areDeploymentsEffective = areDeploymentsEffective;
     this.releaseSlots = releaseSlots;
     attempt =
         HandoffAttempt.newBuilder()
@@ -155,7 +160,10 @@ final class OutgoingHandoff {
         appendChunk(HandoffChunk.newBuilder());
       }
     }
-    if (stage == Stage.COPYING && isReadyForRelease()) {
+    if (isCopyCurrent()
+        && requireNonNull(lastAck).getDeploymentSequence() == state.counters.deploymentSequence
+        && state.environment.getMonotonicMillis() - lastAckMillis <= RESEND_TIMEOUT_MILLIS
+        && areDeploymentsEffective.getAsBoolean()) {
       LOG.debug(
           "Partition {} releases the slots of move {}", state.getPartitionId(), move.getEpoch());
       releaseSlots.run();
@@ -164,12 +172,17 @@ final class OutgoingHandoff {
     sendAvailableChunks();
   }
 
-  private boolean isReadyForRelease() {
-    if (lastAck == null
+  /** Whether the release waits only until the target has this partition's deployments. */
+  boolean isAwaitingDeployments() {
+    return isCopyCurrent()
+        && requireNonNull(lastAck).getDeploymentSequence() <= state.counters.deploymentSequence;
+  }
+
+  private boolean isCopyCurrent() {
+    if (stage != Stage.COPYING
+        || lastAck == null
         || hasTargetLostChunks
-        || !stream.isSnapshotConsumed()
-        || lastAck.getDeploymentSequence() < state.counters.deploymentSequence
-        || state.environment.getMonotonicMillis() - lastAckMillis > RESEND_TIMEOUT_MILLIS) {
+        || !stream.isSnapshotConsumed()) {
       return false;
     }
     return catchUpChunkCount >= MAX_CATCH_UP_CHUNKS
