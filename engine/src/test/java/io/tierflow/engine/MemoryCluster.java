@@ -33,7 +33,6 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,7 +82,6 @@ final class MemoryCluster {
   TimeOffset timeOffset = TimeOffset.getDefaultInstance();
 
   long unverifiedDowntimeMillis;
-
   long nextCounter = Keys.FIRST_COUNTER;
   int featureLevel = Integer.getInteger("engine.featureLevel", FeatureLevels.SUPPORTED.getMax());
   int workLimit = Integer.getInteger("engine.workLimit", WorkBudget.DEFAULT_LIMIT);
@@ -154,10 +152,7 @@ final class MemoryCluster {
   /** The index of the partition that owns the lower and the upper half of the slots. */
   private final int[] owners = {0, 1};
 
-  private final PriorityQueue<ScheduledEvent> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(ScheduledEvent::timeMillis)
-              .thenComparingLong(ScheduledEvent::number));
+  private final PriorityQueue<ScheduledEvent> events = new PriorityQueue<>(ScheduledEvent.ORDER);
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean areTasksPaused;
   private final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
@@ -319,9 +314,8 @@ final class MemoryCluster {
 
   private void executeTransaction(int slot, Consumer<Transaction> body) {
     Set<ByteString> loadedKeys = new HashSet<>();
-    boolean isExecuted = false;
-    while (!isExecuted) {
-      isExecuted = tryExecute(slot, body, loadedKeys);
+    while (!tryExecute(slot, body, loadedKeys)) {
+      // The miss has loaded its keys for the next attempt.
     }
   }
 

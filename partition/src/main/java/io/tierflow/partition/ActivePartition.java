@@ -71,9 +71,12 @@ final class ActivePartition {
     reportTrigger = new BatchTrigger(state.environment.context.loop(), 0, this::sendReport);
     fence = new PrimaryFence(state);
     deployments =
-        new DeploymentInstaller(state, engine, fence::isServing, this::isReleasing, reportTrigger::requestRun);
+        new DeploymentInstaller(
+            state, engine, fence::isServing, this::isReleasing, reportTrigger::requestRun);
     dictionaryRemover = new DictionaryRemover(state);
-    handoffSource = new HandoffSource(state, engine, deployments::areDeploymentsEffective, reportTrigger::requestRun);
+    handoffSource =
+        new HandoffSource(
+            state, engine, deployments::areDeploymentsEffective, reportTrigger::requestRun);
     handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
     backupSource =
         new BackupSource(state, deployments::hasPendingReclamation, reportTrigger::requestRun);

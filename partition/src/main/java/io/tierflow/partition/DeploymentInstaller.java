@@ -51,7 +51,11 @@ final class DeploymentInstaller {
   private String failure = "";
 
   DeploymentInstaller(
-      PartitionState state, Engine engine, BooleanSupplier isEngineTicking, Predicate<SlotMove> isReleasing, Runnable onProgress) {
+      PartitionState state,
+      Engine engine,
+      BooleanSupplier isEngineTicking,
+      Predicate<SlotMove> isReleasing,
+      Runnable onProgress) {
     this.isReleasing = isReleasing;
     this.isEngineTicking = isEngineTicking;
     this.state = state;
@@ -110,8 +114,8 @@ final class DeploymentInstaller {
   }
 
   /**
-   * No move can hold a deployment that a restored log must repeat before it serves, or a reclamation,
-   * for which the moves wait themselves.
+   * No move can hold a deployment that a restored log must repeat before it serves, or a
+   * reclamation, for which the moves wait themselves.
    */
   private boolean isWaitingForMove() {
     int partitionId = state.getPartitionId();

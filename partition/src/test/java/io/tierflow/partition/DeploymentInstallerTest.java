@@ -3,18 +3,17 @@ package io.tierflow.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.runtime.testing.ExpectedFailure;
-import java.time.Duration;
-import java.util.Objects;
-import io.tierflow.protocol.Slots;
-import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.protocol.schema.MoveReport;
+import io.tierflow.protocol.schema.SlotMove;
+import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeploymentInstallerTest {
   private static final SlotMove MOVE =

@@ -42,6 +42,11 @@ public final class PartitionClock {
     return currentOffsetMillis != NO_OFFSET;
   }
 
+  /** Returns by how much a new sample is late, or the maximum value if it is the first. */
+  long getAgeMillis(long partitionTimeMillis, long nowNanos) {
+    return hasSample() ? getMillis(nowNanos) - partitionTimeMillis : Long.MAX_VALUE;
+  }
+
   /** Requires a sample. */
   long getSlotMillis(int slot, long nowNanos) {
     return getMillis(nowNanos) + slotOffsets.getOffsetMillis(slot);

@@ -279,10 +279,7 @@ public final class RequestRouter {
     PartitionChannel channel = getChannel(batch.getPartitionId());
     long nowNanos = context.getNanos();
     channel.link.recordAnswer(fromNodeId);
-    long maxAgeMillis =
-        channel.clock.hasSample()
-            ? channel.clock.getMillis(nowNanos) - batch.getPartitionTimeMillis()
-            : Long.MAX_VALUE;
+    long maxAgeMillis = channel.clock.getAgeMillis(batch.getPartitionTimeMillis(), nowNanos);
     if (batch.getPartitionTimeMillis() != 0) {
       channel.clock.addSample(batch.getPartitionTimeMillis(), batch.getTimeOffsetsList(), nowNanos);
       latestClock = channel.clock;

@@ -28,7 +28,11 @@ public final class HandoffSource {
 
   private long attemptCount;
 
-  public HandoffSource(PartitionState state, Engine engine, BooleanSupplier areDeploymentsEffective, Runnable onStepChanged) {
+  public HandoffSource(
+      PartitionState state,
+      Engine engine,
+      BooleanSupplier areDeploymentsEffective,
+      Runnable onStepChanged) {
     this.state = state;
     this.engine = engine;
     this.areDeploymentsEffective = areDeploymentsEffective;
@@ -126,7 +130,9 @@ public final class HandoffSource {
     OutgoingHandoff handoff = handoffByEpoch.get(move.getEpoch());
     if (handoff == null || handoff.needsNewAttempt()) {
       closeHandoff(move.getEpoch());
-      handoff = new OutgoingHandoff(state, move, ++attemptCount, areDeploymentsEffective, () -> releaseSlots(move));
+      handoff =
+          new OutgoingHandoff(
+              state, move, ++attemptCount, areDeploymentsEffective, () -> releaseSlots(move));
       handoffByEpoch.put(move.getEpoch(), handoff);
       handoff.start();
     }

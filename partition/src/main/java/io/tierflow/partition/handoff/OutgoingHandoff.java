@@ -70,7 +70,12 @@ final class OutgoingHandoff {
   private long headerUptimeMillis;
 
   /** {@code releaseSlots} adds the release to the next entry. */
-  OutgoingHandoff(PartitionState state, SlotMove move, long attemptNumber, BooleanSupplier areDeploymentsEffective, Runnable releaseSlots) {
+  OutgoingHandoff(
+      PartitionState state,
+      SlotMove move,
+      long attemptNumber,
+      BooleanSupplier areDeploymentsEffective,
+      Runnable releaseSlots) {
     this.state = state;
     this.move = move;
     this.areDeploymentsEffective = areDeploymentsEffective;
