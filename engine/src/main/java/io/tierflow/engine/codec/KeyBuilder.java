@@ -15,6 +15,7 @@ public final class KeyBuilder {
 
   private static final int MAX_LITERAL_BYTES = 64;
   private static final int HASHED_MARKER = 0xFE;
+  private static final int COMPACT_LONG_MARKER = 0x80;
 
   private byte[] bytes = new byte[40];
   private int length;
@@ -29,6 +30,19 @@ public final class KeyBuilder {
     ensureCapacity(Long.BYTES);
     writeLong(value, bytes, length);
     length += Long.BYTES;
+    return this;
+  }
+
+  /**
+   * Adds a non-negative number as 0x80 plus the count of its significant bytes, and those bytes.
+   * The numeric order holds, and the part differs from every string.
+   */
+  public KeyBuilder addCompactLong(long value) {
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
+    addByte(COMPACT_LONG_MARKER | byteCount);
+    for (int index = byteCount - 1; index >= 0; index--) {
+      addByte((int) (value >>> (Byte.SIZE * index)));
+    }
     return this;
   }
 

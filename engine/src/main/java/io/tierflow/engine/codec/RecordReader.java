@@ -91,6 +91,15 @@ public final class RecordReader {
     return key;
   }
 
+  public long readSignedLong() {
+    return CodedInputStream.decodeZigZag64(readLong());
+  }
+
+  public short readFixedShort() {
+    int offset = advance(Short.BYTES);
+    return (short) ((array[offset] & 0xFF) | array[offset + 1] << 8);
+  }
+
   public int readFixedInt() {
     int offset = advance(Integer.BYTES);
     return (array[offset] & 0xFF)

@@ -126,6 +126,18 @@ public final class RecordWriter {
     }
   }
 
+  public void writeSignedLong(long value) {
+    writeLong(CodedOutputStream.encodeZigZag64(value));
+  }
+
+  /** Writes the low 16 bits of {@code value}. */
+  public void writeFixedShort(int value) {
+    ensureCapacity(Short.BYTES);
+    array[length] = (byte) value;
+    array[length + 1] = (byte) (value >>> 8);
+    length += Short.BYTES;
+  }
+
   public void writeFixedInt(int value) {
     ensureCapacity(Integer.BYTES);
     array[length] = (byte) value;

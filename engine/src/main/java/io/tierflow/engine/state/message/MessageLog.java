@@ -6,7 +6,6 @@ import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.schema.PageRun;
 import io.tierflow.engine.state.SlotRecords;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The tail is part of the channel's record and costs no mutation of its own.
  *   <li>A full tail becomes a page record. The channel keeps a summary with fingerprints, so a page
- *       costs one put and one delete, and deduplication reads nothing.
+ *       costs one put and one delete, and deduplication reads nothing. From feature level 5, a
+ *       key with a few messages per TTL has a short page for each.
  *   <li>Beyond a fixed number of summaries, a page is indexed: it gets dedup records and an expiry
  *       task, which keeps the channel's record small however many messages there are.
  *   <li>Once many pages are indexed, further ones form {@link PageRuns}, which expire as a whole.
@@ -32,7 +32,10 @@ public final class MessageLog {
   static final int PAGE_BITS = 8;
   private static final long FIRST_POSITION = 1L << PAGE_BITS;
   private static final int MAX_TAIL_BYTES = 800;
-  private static final int MAX_SUMMARY_COUNT = 24;
+
+  /** A shorter page costs more in keys and mutations than its rewrites in the tail would. */
+  private static final int MAX_SHORT_TAIL_BYTES = 160;
+
   private static final int MAX_SKIPPED_PAGES = 8;
   private static final int EXPIRED_PAGES_PER_TASK = 32;
   private static final int PREFETCHED_PAGE_COUNT = 8;
@@ -51,7 +54,7 @@ public final class MessageLog {
   private final List<BufferedMessage> tail;
 
   /** Earlier pages that are deduplicated by fingerprint and purged on a later publish. */
-  private final List<PageSummary> summaries;
+  private final PageSummaries summaries;
 
   private final PageRuns runs;
   private final MessagePages pages;
@@ -102,17 +105,13 @@ public final class MessageLog {
     this.runs = new PageRuns(channel);
     this.channel = channel;
     this.dedupRecords = new DedupRecords(state.getTransaction(), channel);
-    this.pages = new MessagePages(state, channel, restarts);
+    this.pages = new MessagePages(state, channel, restarts, reader);
     this.endPosition = FIRST_POSITION + reader.readLong();
-    this.sealedEndPosition = reader.readLong();
+    this.sealedEndPosition = convertSealedEnd(reader.readLong(), reader.getVersion());
     this.maxPageExpiryMillis = reader.readLong();
     this.indexedPageCount = reader.readInt();
     this.firstIndexedPage = reader.readLong();
-    int summaryCount = reader.readInt();
-    this.summaries = new ArrayList<>(summaryCount);
-    for (int index = 0; index < summaryCount; index++) {
-      summaries.add(PageSummary.decode(reader));
-    }
+    this.summaries = new PageSummaries(reader, getTailPage(), maxPageExpiryMillis);
     this.tail = BufferedMessage.decodeList(reader);
     if (reader.getVersion() >= 2) {
       restarts.decode(reader);
@@ -157,22 +156,12 @@ public final class MessageLog {
    * none.
    */
   public long getPurgeTimeMillis() {
-    long timeMillis = BufferedMessage.computePurgeTimeMillis(tail);
-    for (int index = 0; index < summaries.size(); index++) {
-      PageSummary summary = summaries.get(index);
-      timeMillis = Math.max(timeMillis, summary.purgeTimeMillis);
-    }
-    return timeMillis;
+    return Math.max(BufferedMessage.computePurgeTimeMillis(tail), summaries.getPurgeTimeMillis());
   }
 
   /** Returns the size of the summarized pages, each rounded down. */
   public long getSummarizedKibibytes() {
-    long total = 0;
-    for (int index = 0; index < summaries.size(); index++) {
-      PageSummary summary = summaries.get(index);
-      total += summary.sizeKibibytes;
-    }
-    return total;
+    return summaries.getSizeKibibytes();
   }
 
   /** Appends a message. At most one page's worth may be appended before {@link #sealFullTail}. */
@@ -260,8 +249,8 @@ public final class MessageLog {
     List<ByteString> tokens = probe.getTokens();
     for (ByteString token : tokens) {
       int fingerprint = BufferedMessage.computeFingerprint(token);
-      for (int index = summaries.size() - 1; index >= 0; index--) {
-        PageSummary summary = summaries.get(index);
+      for (int index = summaries.getCount() - 1; index >= 0; index--) {
+        PageSummary summary = summaries.getSummary(index);
         if (summary.containsFingerprint(fingerprint)
             && DedupRecords.getTokens(readPage(summary.page)).contains(token)) {
           candidates.addAll(readPage(summary.page));
@@ -302,8 +291,8 @@ public final class MessageLog {
         listener.onPurged(List.of(tail.remove(index)));
       }
     }
-    for (int index = 0; index < summaries.size(); index++) {
-      PageSummary summary = summaries.get(index);
+    for (int index = 0; index < summaries.getCount(); index++) {
+      PageSummary summary = summaries.getSummary(index);
       if (summary.purgeTimeMillis >= limitMillis) {
         continue;
       }
@@ -315,7 +304,7 @@ public final class MessageLog {
       }
       pages.deletePage(
           summary.page, summary.sizeKibibytes >= MessagePages.MAX_INLINE_VARIABLE_KIBIBYTES);
-      summaries.remove(index--);
+      summaries.removeSummary(index--);
     }
     return true;
   }
@@ -382,11 +371,17 @@ public final class MessageLog {
 
   /** Moves the tail to a page record if it is full. Returns the task that the page needs. */
   public @Nullable ExpiryTask sealFullTail() {
-    int tailBytes = BufferedMessage.estimateSizeBytes(tail);
+    int featureLevel = state.getTransaction().getFeatureLevel();
+    int maxTailBytes =
+        featureLevel >= 5 && prefersShortPage() ? MAX_SHORT_TAIL_BYTES : MAX_TAIL_BYTES;
     long page = getTailPage();
     // The last index stays unused, so that the end position is always in the tail's page.
-    if (tailBytes <= MAX_TAIL_BYTES && (getEndPosition() + 1) >>> PAGE_BITS == page) {
+    if (BufferedMessage.estimateSizeBytes(tail) <= maxTailBytes
+        && (getEndPosition() + 1) >>> PAGE_BITS == page) {
       return null;
+    }
+    if (featureLevel >= 5 && !hasPages() && channel.getAttributes().getRepairPosition() == 0) {
+      pages.assignPrefix();
     }
     List<BufferedMessage> messages = List.copyOf(tail);
     long purgeTimeMillis = BufferedMessage.computePurgeTimeMillis(messages);
@@ -407,11 +402,8 @@ public final class MessageLog {
       dedupRecords.putRunPage(run, page, messages);
       return new ExpiryTask(true, run.getId(), run.getMaxPurgeTimeMillis());
     }
-    if (summaries.size() < MAX_SUMMARY_COUNT) {
-      List<ByteString> tokens = DedupRecords.getTokens(messages);
-      int[] fingerprints = new int[tokens.size()];
-      Arrays.setAll(fingerprints, index -> BufferedMessage.computeFingerprint(tokens.get(index)));
-      summaries.add(new PageSummary(page, purgeTimeMillis, sizeBytes / 1024, fingerprints));
+    if (summaries.hasCapacity()) {
+      summaries.addPage(page, messages, sizeBytes);
       return null;
     }
     return indexPage(page, messages);
@@ -447,9 +439,7 @@ public final class MessageLog {
    */
   long skipUnindexedPage(long page) {
     long nextPage = runs.skipRun(page);
-    if (nextPage == page
-        && (summaries.stream().anyMatch(summary -> summary.page == page)
-            || !pages.hasRecord(page))) {
+    if (nextPage == page && (summaries.findPage(page) == page || !pages.hasRecord(page))) {
       nextPage++;
     }
     if (firstIndexedPage >= page && firstIndexedPage < nextPage) {
@@ -473,21 +463,37 @@ public final class MessageLog {
   }
 
   void saveLog(RecordWriter writer) {
+    pages.encodePrefix(writer);
     writer.writeLong(endPosition - FIRST_POSITION);
-    writer.writeLong(sealedEndPosition);
+    writer.writeLong(convertSealedEnd(sealedEndPosition, writer.getVersion()));
     writer.writeLong(maxPageExpiryMillis);
     writer.writeLong(indexedPageCount);
     writer.writeLong(firstIndexedPage);
-    writer.writeLong(summaries.size());
-    for (int index = 0; index < summaries.size(); index++) {
-      PageSummary summary = summaries.get(index);
-      summary.encode(writer);
-    }
+    summaries.encodeSummaries(writer, getTailPage(), maxPageExpiryMillis);
     BufferedMessage.encodeList(tail, writer);
     if (!restarts.isEmpty()) {
       restarts.removeRestartsBefore(isEmpty() ? endPosition : getFirstPosition());
     }
     restarts.encode(writer);
+  }
+
+  /** Encodes or decodes it. From record version 5, it is stored as its distance from the end. */
+  private long convertSealedEnd(long value, int version) {
+    return version < 5 || value == 0 ? value : endPosition + 1 - value;
+  }
+
+  /**
+   * Returns whether a message is better written once, as a short page, than again with each later
+   * one. That needs several messages per TTL, which a subscriber takes as they arrive, and too few
+   * to fill the summaries. See journal/bytes-per-message.md.
+   */
+  private boolean prefersShortPage() {
+    return (tail.size() > 1 || !summaries.isEmpty())
+        && summaries.hasShortPageCapacity()
+        && !hasIndexedPages()
+        && runs.isEmpty()
+        && channel.hasSubscribers()
+        && !channel.isSignal();
   }
 
   /** A hidden tail stays hidden, as an indexed page, so that new messages are visible at once. */
@@ -552,10 +558,7 @@ public final class MessageLog {
 
   private void postponePurge(long firstPage, long lastPage, LongUnaryOperator update) {
     runs.postponePurge(firstPage, lastPage, update);
-    summaries.replaceAll(summary ->
-        summary.page >= firstPage && summary.page <= lastPage
-            ? summary.withPurgeTime(update.applyAsLong(summary.purgeTimeMillis))
-            : summary);
+    summaries.postponePurge(firstPage, lastPage, update);
   }
 
   private boolean hasPages() {
@@ -569,14 +572,7 @@ public final class MessageLog {
   /** Returns the first page at or after {@code minPage} that may hold messages. */
   private long findRetainedPage(long minPage) {
     long page = indexedPageCount > 0 ? Math.max(minPage, firstIndexedPage) : getTailPage();
-    page = Math.min(page, runs.findPage(minPage));
-    for (int index = 0; index < summaries.size(); index++) {
-      PageSummary summary = summaries.get(index);
-      if (summary.page >= minPage) {
-        return Math.min(page, summary.page);
-      }
-    }
-    return page;
+    return Math.min(page, Math.min(runs.findPage(minPage), summaries.findPage(minPage)));
   }
 
   /** A consumer that is behind would otherwise repeat its transaction for each page. */

@@ -10,6 +10,7 @@ import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.state.SlotRecords;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,10 +44,31 @@ public final class MessagePages {
   /** The loaded pages that have no record. A page whose messages were removed keeps its record. */
   private Set<Long> absentPages = Set.of();
 
-  MessagePages(SlotRecords state, Channel channel, TimeToLiveRestarts restarts) {
+  /**
+   * A public key whose counter replaces the correlation key and the name in the keys of the pages,
+   * or 0. From record version 5.
+   */
+  private long prefixKey;
+
+  MessagePages(
+      SlotRecords state, Channel channel, TimeToLiveRestarts restarts, RecordReader reader) {
     this.state = state;
     this.channel = channel;
     this.restarts = restarts;
+    this.prefixKey = reader.getVersion() >= 5 ? reader.readKey() : 0;
+  }
+
+  void encodePrefix(RecordWriter writer) {
+    if (writer.getVersion() >= 5) {
+      writer.writeKey(prefixKey);
+    }
+  }
+
+  /** Gives all later pages short keys. Requires that the channel has no page record. */
+  void assignPrefix() {
+    if (prefixKey == 0) {
+      prefixKey = state.getTransaction().generateKey();
+    }
   }
 
   /** Returns whether the transaction may read a further page of any size. */
@@ -107,7 +129,7 @@ public final class MessagePages {
   int putPage(long page, List<BufferedMessage> messages) {
     RecordWriter writer =
         new RecordWriter(
-            state.getTransaction().getFeatureLevel(), BufferedMessage.estimateSizeBytes(messages));
+            state.getTransaction().getFeatureLevel(), BufferedMessage.estimateSizeBytes(messages), prefixKey);
     BufferedMessage.encodeList(messages, writer);
     ByteString bytes = writer.toSection().asByteString();
     state.getTransaction().put(startKey(page).build(), bytes);
@@ -167,7 +189,7 @@ public final class MessagePages {
       return List.of();
     }
     List<BufferedMessage> messages =
-        BufferedMessage.decodeList(new RecordReader(RecordSection.of(stored)));
+        BufferedMessage.decodeList(new RecordReader(RecordSection.of(stored), prefixKey));
     restarts.applyRestarts(messages);
     if (hasVariablesRecord(messages)) {
       BufferedMessage last = messages.getLast();
@@ -191,6 +213,11 @@ public final class MessagePages {
   }
 
   private KeyBuilder startKey(long page) {
-    return channel.startKey(RecordKind.MESSAGE_PAGE).addLong(page);
+    return prefixKey == 0
+        ? channel.startKey(RecordKind.MESSAGE_PAGE).addLong(page)
+        : state
+            .startKey(RecordKind.MESSAGE_PAGE)
+            .addCompactLong(Keys.getCounter(prefixKey))
+            .addCompactLong(page);
   }
 }

@@ -21,32 +21,47 @@ final class PageSummary {
     return new PageSummary(page, timeMillis, sizeKibibytes, fingerprints);
   }
 
+  /** Compares the low 16 bits, which are all that record version 5 stores. */
   boolean containsFingerprint(int fingerprint) {
     for (int candidate : fingerprints) {
-      if (candidate == fingerprint) {
+      if ((short) candidate == (short) fingerprint) {
         return true;
       }
     }
     return false;
   }
 
-  static PageSummary decode(RecordReader reader) {
+  /** The parameters are those of {@link #encode}. */
+  static PageSummary decode(RecordReader reader, long nextPage, long nextMillis) {
+    boolean isCompact = reader.getVersion() >= 5;
+    long page = isCompact ? nextPage - 1 - reader.readLong() : reader.readLong();
+    long purgeTimeMillis = isCompact ? nextMillis - reader.readSignedLong() : reader.readLong();
     PageSummary summary =
-        new PageSummary(
-            reader.readLong(), reader.readLong(), reader.readInt(), new int[reader.readInt()]);
+        new PageSummary(page, purgeTimeMillis, reader.readInt(), new int[reader.readInt()]);
     for (int index = 0; index < summary.fingerprints.length; index++) {
-      summary.fingerprints[index] = reader.readFixedInt();
+      summary.fingerprints[index] = isCompact ? reader.readFixedShort() : reader.readFixedInt();
     }
     return summary;
   }
 
-  void encode(RecordWriter writer) {
-    writer.writeLong(page);
-    writer.writeLong(purgeTimeMillis);
+  /** From record version 5, the page and the purge time are relative to the parameters. */
+  void encode(RecordWriter writer, long nextPage, long nextMillis) {
+    boolean isCompact = writer.getVersion() >= 5;
+    if (isCompact) {
+      writer.writeLong(nextPage - 1 - page);
+      writer.writeSignedLong(nextMillis - purgeTimeMillis);
+    } else {
+      writer.writeLong(page);
+      writer.writeLong(purgeTimeMillis);
+    }
     writer.writeLong(sizeKibibytes);
     writer.writeLong(fingerprints.length);
     for (int fingerprint : fingerprints) {
-      writer.writeFixedInt(fingerprint);
+      if (isCompact) {
+        writer.writeFixedShort(fingerprint);
+      } else {
+        writer.writeFixedInt(fingerprint);
+      }
     }
   }
 }
