@@ -41,6 +41,9 @@ public final class VariableScope implements VariableLookup {
   private static final int MAX_INLINE_VALUE_BYTES = 1_024;
   private static final int MAX_BUFFERED_COLD_BYTES = 320;
 
+  /** The buffer of an instance that waits for messages. See journal/bytes-per-message.md. */
+  private static final int MAX_IDLE_COLD_BYTES = 128;
+
   /** Rewriting this much with each step costs about as much as a read and a put. */
   private static final int MAX_VOLATILE_BYTES = 2_048;
 
@@ -324,7 +327,8 @@ public final class VariableScope implements VariableLookup {
             : 0;
     if (volatileBytes > 0 && countIdleChange(volatileBytes) > MAX_VOLATILE_IDLE_COUNT) {
       flushColdValues(0);
-    } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes) {
+    } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes
+        || isRewrittenByMessages(bufferedBytes)) {
       flushColdValues(MAX_VOLATILE_BYTES);
     }
   }
@@ -350,6 +354,19 @@ public final class VariableScope implements VariableLookup {
     if (stored.hasColdVariables) {
       state.getTransaction().delete(RecordKind.COLD_VARIABLES.createKey(element.getKey()));
     }
+  }
+
+  /**
+   * Returns whether each message would rewrite many of {@code bufferedBytes} without changing them.
+   * Only the first flush of a scope qualifies, because it needs no read.
+   */
+  private boolean isRewrittenByMessages(int bufferedBytes) {
+    long idleBytes = bufferedBytes - (stored.variables.isEmpty() ? 0 : writtenBytes);
+    return idleBytes > MAX_IDLE_COLD_BYTES
+        && !stored.hasColdVariables
+        && element.isRoot()
+        && element.getInstance().getLoadedSubscriptions().stream()
+            .anyMatch(Subscription::isForMessages);
   }
 
   /** Returns the number of consecutive changes that wrote far less than {@code volatileBytes}. */
