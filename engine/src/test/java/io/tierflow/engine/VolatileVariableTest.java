@@ -64,6 +64,25 @@ class VolatileVariableTest extends EngineFixture {
   }
 
   @Test
+  void variablesThatMessagesDoNotReplaceLeaveTheInstanceRecord() {
+    String label = "'" + "l".repeat(250) + "'";
+    long createdKey = client.createInstance(PROCESS, "a", "{'key':'a','label':" + label + "}");
+    assertThat(coldWriteCount).isEqualTo(1);
+
+    long updatedKey = client.createInstance(PROCESS, "b", "{'key':'b'}");
+    for (int index = 0; index < 3; index++) {
+      client.publishMessage("scan", "b", 0, "{'label':'" + index + "l".repeat(250) + "'}");
+    }
+    client.publishMessage("scan", "b", 0, "{'label':" + label + "}");
+    assertThat(coldWriteCount).isEqualTo(1);
+    client.publishMessage("scan", "b", 0, "{'count':1}");
+    assertThat(coldWriteCount).isEqualTo(2);
+
+    assertThat(client.getVariables(createdKey)).containsEntry("label", label);
+    assertThat(client.getVariables(updatedKey)).containsEntry("label", label);
+  }
+
+  @Test
   void randomWritesAreReadBack() {
     Map<String, String> expected = new HashMap<>(client.getVariables(instanceKey));
     for (int index = 0; index < 1_000; index++) {

@@ -19,6 +19,7 @@ public final class RecordReader {
   private final byte[] array;
   private final int limit;
   private final int version;
+  private final KeyBases keyBases;
 
   /** The bytes below this value stand for runs of zeros. See {@link RecordWriter}. */
   private final int maxRunLength;
@@ -29,7 +30,6 @@ public final class RecordReader {
   private int pendingZeroCount;
 
   private int position;
-  private long baseKey;
 
   public RecordReader(RecordSection section) {
     this(section, 0);
@@ -40,7 +40,7 @@ public final class RecordReader {
     this.array = section.array;
     this.position = section.offset;
     this.limit = section.offset + section.length;
-    this.baseKey = baseKey;
+    this.keyBases = new KeyBases(baseKey);
     this.pendingZeroCount = section.isEmpty() ? Integer.MAX_VALUE : 0;
     this.version = section.isEmpty() ? RecordWriter.NEWEST_VERSION : readVersion();
     this.maxRunLength = RecordWriter.getMaxRunLength(version);
@@ -83,12 +83,7 @@ public final class RecordReader {
   }
 
   public long readKey() {
-    long encoded = readLong();
-    long key = encoded == 0 ? 0 : baseKey + CodedInputStream.decodeZigZag64(encoded - 1);
-    if (baseKey == 0) {
-      baseKey = key;
-    }
-    return key;
+    return keyBases.readKey(this);
   }
 
   public long readSignedLong() {

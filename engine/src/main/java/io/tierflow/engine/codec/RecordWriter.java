@@ -45,6 +45,7 @@ public final class RecordWriter {
   /** The offset of the marker. */
   private final int start;
 
+  private final KeyBases keyBases;
   private final int maxRunLength;
   private final int smallValueBias;
 
@@ -53,7 +54,6 @@ public final class RecordWriter {
 
   private byte[] array;
   private int length;
-  private long baseKey;
 
   public RecordWriter(int featureLevel, int capacityBytes) {
     this(featureLevel, capacityBytes, 0);
@@ -68,7 +68,7 @@ public final class RecordWriter {
     this.array = array;
     this.array[0] = (byte) (0x80 | Math.min(featureLevel, NEWEST_VERSION));
     this.length = MARKER_BYTES;
-    this.baseKey = baseKey;
+    this.keyBases = new KeyBases(baseKey);
     this.start = 0;
     this.maxRunLength = getMaxRunLength(getVersion());
     this.smallValueBias = Math.max(0, maxRunLength - 1);
@@ -78,7 +78,7 @@ public final class RecordWriter {
     this.array = outer.array;
     this.start = outer.length + RESERVED_LENGTH_BYTES;
     this.length = start + MARKER_BYTES;
-    this.baseKey = baseKey;
+    this.keyBases = new KeyBases(baseKey);
     this.maxRunLength = outer.maxRunLength;
     this.smallValueBias = outer.smallValueBias;
     array[start] = array[0];
@@ -120,10 +120,7 @@ public final class RecordWriter {
 
   /** Writes a public key, or 0 for none. */
   public void writeKey(long key) {
-    writeLong(key == 0 ? 0 : CodedOutputStream.encodeZigZag64(key - baseKey) + 1);
-    if (baseKey == 0) {
-      baseKey = key;
-    }
+    keyBases.writeKey(key, this);
   }
 
   public void writeSignedLong(long value) {

@@ -46,6 +46,35 @@ class RecordCodingTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void readsKeysNearEarlierOnesAndSkipsThemWithoutTheirBase(int version) {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      long[] centers = random.longs(12, 1L << 28, 1L << (29 + seed % 34)).toArray();
+      long baseKey = seed % 2 == 0 ? 0 : centers[0];
+      long[] keys = new long[60];
+      Arrays.setAll(
+          keys,
+          _ ->
+              centers[random.nextInt(centers.length)]
+                  + random.nextInt(-1, 2) * random.nextInt(1_100));
+      keys[0] = centers[0];
+      keys[1 + random.nextInt(keys.length - 1)] = 0;
+      RecordWriter writer = new RecordWriter(version, 0, baseKey);
+      Arrays.stream(keys).forEach(writer::writeKey);
+      writer.writeString("end");
+
+      RecordReader reader = new RecordReader(writer.toSection(), baseKey);
+      RecordReader skipping = new RecordReader(writer.toSection());
+      for (long key : keys) {
+        assertThat(reader.readKey()).isEqualTo(key);
+        skipping.readKey();
+      }
+      assertThat(skipping.readString()).isEqualTo("end");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {3, 4})
   void readsRunsOfZerosAndSmallValuesAroundNestedSections(int version) {
     for (int seed = 0; seed < 300; seed++) {

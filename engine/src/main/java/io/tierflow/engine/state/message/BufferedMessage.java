@@ -186,8 +186,8 @@ public final class BufferedMessage {
     return sizeBytes;
   }
 
-  /** Returns a mutable list. */
-  static List<BufferedMessage> decodeList(RecordReader reader) {
+  /** Returns a mutable list of the messages of {@code page}. */
+  static List<BufferedMessage> decodeList(RecordReader reader, long page) {
     int count = reader.readInt();
     List<BufferedMessage> messages = new ArrayList<>(count + 1);
     for (int index = 0; index < count; index++) {
@@ -201,7 +201,7 @@ public final class BufferedMessage {
       message.setRequest(reader.readByteString(), reader.readLong());
       message.startProcessIds = reader.readStrings();
       message.key = reader.readKey();
-      message.position = reader.readLong();
+      message.position = getBasePosition(page, reader.getVersion()) + reader.readLong();
       if (reader.getVersion() >= 3) {
         message.restartDelayMillis = reader.readLong();
         message.externalVariableBytes = reader.readInt();
@@ -211,7 +211,7 @@ public final class BufferedMessage {
     return messages;
   }
 
-  static void encodeList(List<BufferedMessage> messages, RecordWriter writer) {
+  static void encodeList(List<BufferedMessage> messages, RecordWriter writer, long page) {
     writer.writeLong(messages.size());
     for (int index = 0; index < messages.size(); index++) {
       BufferedMessage message = messages.get(index);
@@ -223,10 +223,14 @@ public final class BufferedMessage {
       writer.writeLong(message.requestRetentionMillis);
       writer.writeStrings(message.startProcessIds);
       writer.writeKey(message.key);
-      writer.writeLong(message.position);
+      writer.writeLong(message.position - getBasePosition(page, writer.getVersion()));
       writer.writeLong(message.restartDelayMillis);
       writer.writeLong(message.externalVariableBytes);
     }
+  }
+
+  private static long getBasePosition(long page, int version) {
+    return version >= 5 ? page << MessageLog.PAGE_BITS : 0;
   }
 
   private ByteString getInlineVariables() {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The tail is part of the channel's record and costs no mutation of its own.
  *   <li>A full tail becomes a page record. The channel keeps a summary with fingerprints, so a page
- *       costs one put and one delete, and deduplication reads nothing. From feature level 5, a
- *       key with a few messages per TTL has a short page for each.
+ *       costs one put and one delete, and deduplication reads nothing. From feature level 5, a key
+ *       with a few messages per TTL has a short page for each.
  *   <li>Beyond a fixed number of summaries, a page is indexed: it gets dedup records and an expiry
  *       task, which keeps the channel's record small however many messages there are.
  *   <li>Once many pages are indexed, further ones form {@link PageRuns}, which expire as a whole.
@@ -112,7 +112,7 @@ public final class MessageLog {
     this.indexedPageCount = reader.readInt();
     this.firstIndexedPage = reader.readLong();
     this.summaries = new PageSummaries(reader, getTailPage(), maxPageExpiryMillis);
-    this.tail = BufferedMessage.decodeList(reader);
+    this.tail = BufferedMessage.decodeList(reader, getTailPage());
     if (reader.getVersion() >= 2) {
       restarts.decode(reader);
       restarts.applyRestarts(tail);
@@ -470,7 +470,7 @@ public final class MessageLog {
     writer.writeLong(indexedPageCount);
     writer.writeLong(firstIndexedPage);
     summaries.encodeSummaries(writer, getTailPage(), maxPageExpiryMillis);
-    BufferedMessage.encodeList(tail, writer);
+    BufferedMessage.encodeList(tail, writer, getTailPage());
     if (!restarts.isEmpty()) {
       restarts.removeRestartsBefore(isEmpty() ? endPosition : getFirstPosition());
     }
@@ -484,12 +484,11 @@ public final class MessageLog {
 
   /**
    * Returns whether a message is better written once, as a short page, than again with each later
-   * one. That needs several messages per TTL, which a subscriber takes as they arrive, and too few
-   * to fill the summaries. See journal/bytes-per-message.md.
+   * one. That needs a few messages per TTL, which a subscriber takes as they arrive. See
+   * journal/bytes-per-message.md.
    */
   private boolean prefersShortPage() {
-    return (tail.size() > 1 || !summaries.isEmpty())
-        && summaries.hasShortPageCapacity()
+    return summaries.isRateLow(tail, state.getTransaction().getTimeMillis())
         && !hasIndexedPages()
         && runs.isEmpty()
         && channel.hasSubscribers()

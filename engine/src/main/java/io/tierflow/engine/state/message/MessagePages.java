@@ -129,8 +129,10 @@ public final class MessagePages {
   int putPage(long page, List<BufferedMessage> messages) {
     RecordWriter writer =
         new RecordWriter(
-            state.getTransaction().getFeatureLevel(), BufferedMessage.estimateSizeBytes(messages), prefixKey);
-    BufferedMessage.encodeList(messages, writer);
+            state.getTransaction().getFeatureLevel(),
+            BufferedMessage.estimateSizeBytes(messages),
+            prefixKey);
+    BufferedMessage.encodeList(messages, writer, page);
     ByteString bytes = writer.toSection().asByteString();
     state.getTransaction().put(startKey(page).build(), bytes);
     editLoadedPages().put(page, messages);
@@ -189,7 +191,7 @@ public final class MessagePages {
       return List.of();
     }
     List<BufferedMessage> messages =
-        BufferedMessage.decodeList(new RecordReader(RecordSection.of(stored), prefixKey));
+        BufferedMessage.decodeList(new RecordReader(RecordSection.of(stored), prefixKey), page);
     restarts.applyRestarts(messages);
     if (hasVariablesRecord(messages)) {
       BufferedMessage last = messages.getLast();

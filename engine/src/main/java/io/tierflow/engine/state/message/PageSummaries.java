@@ -16,8 +16,10 @@ import java.util.function.LongUnaryOperator;
 final class PageSummaries {
   private static final int MAX_COUNT = 24;
 
-  /** A key with more pages is busy, and saves mutations and summaries by filling each page. */
-  private static final int MAX_SHORT_PAGE_COUNT = 12;
+  /**
+   * A key with more pages per TTL is busy, and saves mutations and summaries by filling each page.
+   */
+  private static final int MAX_SHORT_PAGE_COUNT = 16;
 
   private final List<PageSummary> summaries;
 
@@ -71,8 +73,22 @@ final class PageSummaries {
     return summaries.size() < MAX_COUNT;
   }
 
-  boolean hasShortPageCapacity() {
-    return summaries.size() < MAX_SHORT_PAGE_COUNT;
+  /**
+   * Returns whether the last message of {@code tail} overlaps an earlier one, and pages at the mean
+   * interval so far would be few while it is retained.
+   */
+  boolean isRateLow(List<BufferedMessage> tail, long nowMillis) {
+    int intervalCount = summaries.size() + tail.size() - 1;
+    if (tail.isEmpty() || intervalCount == 0 || intervalCount > MAX_SHORT_PAGE_COUNT) {
+      return false;
+    }
+    long firstMillis =
+        summaries.isEmpty()
+            ? tail.getFirst().getPurgeTimeMillis()
+            : summaries.getFirst().purgeTimeMillis;
+    long lastMillis = tail.getLast().getPurgeTimeMillis();
+    return (lastMillis - firstMillis) / intervalCount
+        >= (lastMillis - nowMillis) / MAX_SHORT_PAGE_COUNT;
   }
 
   /** {@code page} must follow all others. */
