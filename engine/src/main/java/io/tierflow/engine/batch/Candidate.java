@@ -13,10 +13,11 @@ import io.tierflow.protocol.schema.BatchItem;
  */
 record Candidate(long key, InstanceRef instance, long processKey, long elementKey) {
   void prefetchInstance(Transaction transaction) {
-    transaction.prefetchKey(
-        instance.getMailboxKey().isEmpty()
-            ? RecordKind.PUBLIC_KEY.createKey(instance.getInstanceKey())
-            : Mailbox.createStorageKey(transaction.getSlot(), instance.getMailboxKey()));
+    if (instance.getMailboxKey().isEmpty()) {
+      transaction.prefetchKey(RecordKind.PUBLIC_KEY.createKey(instance.getInstanceKey()));
+    } else {
+      Mailbox.prefetchRecords(transaction, instance.getMailboxKey());
+    }
   }
 
   BatchItem.Builder describeItem() {

@@ -225,6 +225,13 @@ public final class RecordWriter {
     return new RecordSection(array, start, length - start);
   }
 
+  /** Writes bytes without their count. */
+  void writeRawBytes(byte[] source, int offset, int count) {
+    ensureCapacity(count);
+    System.arraycopy(source, offset, array, length, count);
+    length += count;
+  }
+
   static int getMaxRunLength(int version) {
     return version >= 4 ? MAX_RUN_LENGTH : 0;
   }
@@ -248,9 +255,7 @@ public final class RecordWriter {
 
   private void writeRange(byte[] source, int offset, int count) {
     writeLong(count);
-    ensureCapacity(count);
-    System.arraycopy(source, offset, array, length, count);
-    length += count;
+    writeRawBytes(source, offset, count);
   }
 
   private void ensureCapacity(int count) {

@@ -112,6 +112,11 @@ public final class Element {
     return stored.index == 0;
   }
 
+  /** Returns 0 unless this is a process. */
+  long getDefinitionKey() {
+    return stored.definitionKey;
+  }
+
   /** Returns the enclosing element. Must not be called on the root. */
   public Element getParent() {
     if (parent == null) {
