@@ -13,11 +13,10 @@ import io.tierflow.protocol.schema.BatchItem;
  */
 record Candidate(long key, InstanceRef instance, long processKey, long elementKey) {
   void prefetchInstance(Transaction transaction) {
-    if (instance.getMailboxKey().isEmpty()) {
-      transaction.prefetchKey(RecordKind.PUBLIC_KEY.createKey(instance.getInstanceKey()));
-    } else {
-      Mailbox.prefetchRecords(transaction, instance.getMailboxKey());
-    }
+    transaction.prefetchKey(
+        instance.getMailboxKey().isEmpty()
+            ? RecordKind.PUBLIC_KEY.createKey(instance.getInstanceKey())
+            : Mailbox.createStorageKey(transaction.getSlot(), instance.getMailboxKey()));
   }
 
   BatchItem.Builder describeItem() {

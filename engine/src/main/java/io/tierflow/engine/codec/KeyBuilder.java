@@ -15,7 +15,6 @@ public final class KeyBuilder {
 
   private static final int MAX_LITERAL_BYTES = 64;
   private static final int HASHED_MARKER = 0xFE;
-  private static final int DIGEST_BYTES = 32;
   private static final int COMPACT_LONG_MARKER = 0x80;
 
   private byte[] bytes = new byte[40];
@@ -102,12 +101,6 @@ public final class KeyBuilder {
       value = value << Byte.SIZE | (key.byteAt(index) & 0xFF);
     }
     return value;
-  }
-
-  /** Returns the offset after the string or byte string that {@code key} has at {@code offset}. */
-  public static int skipString(ByteString key, int offset) {
-    int length = key.byteAt(offset) & 0xFF;
-    return offset + 1 + (length == HASHED_MARKER ? DIGEST_BYTES : length);
   }
 
   /** Reads the number that ends {@code key}. */

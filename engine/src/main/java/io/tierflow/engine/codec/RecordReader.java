@@ -142,10 +142,6 @@ public final class RecordReader {
         : UnsafeByteOperations.unsafeWrap(array, advance(length), length);
   }
 
-  void readRawBytes(byte[] target, int offset, int count) {
-    System.arraycopy(array, advance(count), target, offset, count);
-  }
-
   private int readVersion() {
     if (limit - position < RecordWriter.MARKER_BYTES
         || array[position] >= 0

@@ -225,13 +225,6 @@ public final class RecordWriter {
     return new RecordSection(array, start, length - start);
   }
 
-  /** Writes bytes without their count. */
-  void writeRawBytes(byte[] source, int offset, int count) {
-    ensureCapacity(count);
-    System.arraycopy(source, offset, array, length, count);
-    length += count;
-  }
-
   static int getMaxRunLength(int version) {
     return version >= 4 ? MAX_RUN_LENGTH : 0;
   }
@@ -255,7 +248,9 @@ public final class RecordWriter {
 
   private void writeRange(byte[] source, int offset, int count) {
     writeLong(count);
-    writeRawBytes(source, offset, count);
+    ensureCapacity(count);
+    System.arraycopy(source, offset, array, length, count);
+    length += count;
   }
 
   private void ensureCapacity(int count) {

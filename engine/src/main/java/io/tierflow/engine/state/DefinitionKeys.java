@@ -31,7 +31,7 @@ public final class DefinitionKeys {
   public static void findKeys(KeyValue record, LongConsumer consumer) {
     ByteString value = record.value();
     switch (RecordKind.getKind(record.key())) {
-      case MAILBOX -> findInInstance(Mailbox.parseInstanceSection(record), consumer);
+      case MAILBOX -> findInInstance(Mailbox.parseInstanceSection(value), consumer);
       case PUBLIC_KEY ->
           findInInstance(
               RecordSection.of(Records.parseRecord(KeyRecord.parser(), value).getInstance()),

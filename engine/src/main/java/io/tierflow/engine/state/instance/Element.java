@@ -112,11 +112,6 @@ public final class Element {
     return stored.index == 0;
   }
 
-  /** Returns 0 unless this is a process. */
-  long getDefinitionKey() {
-    return stored.definitionKey;
-  }
-
   /** Returns the enclosing element. Must not be called on the root. */
   public Element getParent() {
     if (parent == null) {

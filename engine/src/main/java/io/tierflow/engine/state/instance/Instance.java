@@ -18,7 +18,6 @@ import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,9 +66,6 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
   private final SpillMap<Instance, Element> elements;
   private final SpillMap<Instance, Subscription> subscriptions;
 
-  /** The {@link #listProcessKeys} of the stored inline elements, if the instance is embedded. */
-  private final long[] storedProcessKeys;
-
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
   private boolean isNondeterministic;
@@ -102,7 +98,6 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
         getAttributes().getUndrainedSubscriptionCount() > 0 || getAttributes().hasStepQueue();
     this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
     this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
-    this.storedProcessKeys = embeddingMailbox == null ? StoredElement.NO_KEYS : listProcessKeys();
     if (reader.getVersion() < 4 && getAttributes().getUndrainedSubscriptionCount() > 0) {
       getDrainingKeys().migrateVersion3(getLoadedSubscriptions());
     }
@@ -468,8 +463,7 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
       getDrainingKeys().saveEntries();
     }
     if (embeddingMailbox != null && !hasEnded && !hadEnded) {
-      embeddingMailbox.setInstanceEncoder(
-          this, Arrays.equals(storedProcessKeys, listProcessKeys()));
+      embeddingMailbox.setInstanceEncoder(this);
       return;
     }
     RecordWriter writer =
@@ -495,20 +489,6 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     encodeHeader(writer);
     elements.saveEntries(writer);
     subscriptions.saveEntries(writer);
-  }
-
-  /** Returns the key and the definition key of each loaded process element. */
-  private long[] listProcessKeys() {
-    long[] keys = StoredElement.NO_KEYS;
-    for (int index = 0; index < elements.getLoadedEntries().size(); index++) {
-      Element element = elements.getLoadedEntries().get(index);
-      if (element.isProcess()) {
-        keys = Arrays.copyOf(keys, keys.length + 2);
-        keys[keys.length - 2] = element.getKey();
-        keys[keys.length - 1] = element.getDefinitionKey();
-      }
-    }
-    return keys;
   }
 
   private void updateTimerBound() {

@@ -1,7 +1,6 @@
 package io.tierflow.engine.state.message;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.RecordReader;
@@ -9,7 +8,6 @@ import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.engine.state.SlotRecords;
 import io.tierflow.engine.state.instance.SpillMap;
-import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -36,14 +34,12 @@ public final class Mailbox {
 
   private final SlotRecords state;
   private final String correlationKey;
-  private final MailboxRecords records;
+  private final ByteString storageKey;
+  private final RecordSection stored;
   private final boolean hadStartLock;
   private long instanceKey;
   private RecordSection instanceSection;
   private @Nullable InstanceEncoder instanceEncoder;
-
-  /** A scan for definition keys reads only base records, so no delta may change those keys. */
-  private boolean hasChangedProcesses;
 
   /** Decoded on first use, because a step of the instance alone needs no channel. */
   private final RecordSection channelSection;
@@ -60,8 +56,10 @@ public final class Mailbox {
   public Mailbox(SlotRecords state, String correlationKey, ByteString storageKey) {
     this.state = state;
     this.correlationKey = correlationKey;
-    this.records = new MailboxRecords(state, storageKey);
-    RecordSection stored = records.getContents();
+    this.storageKey = storageKey;
+    state.getBudget().chargeRead();
+    ByteString bytes = state.getTransaction().get(storageKey);
+    this.stored = bytes == null ? RecordSection.EMPTY : RecordSection.of(bytes);
     RecordReader reader = new RecordReader(stored);
     this.instanceKey = reader.readKey();
     this.instanceSection = reader.readSection();
@@ -78,12 +76,6 @@ public final class Mailbox {
 
   public static ByteString createStorageKey(int slot, String correlationKey) {
     return RecordKind.MAILBOX.startKey(slot).addString(correlationKey).build();
-  }
-
-  public static void prefetchRecords(Transaction transaction, String correlationKey) {
-    ByteString storageKey = createStorageKey(transaction.getSlot(), correlationKey);
-    transaction.prefetchKey(storageKey);
-    transaction.prefetchKey(MailboxRecords.createDeltaKey(storageKey));
   }
 
   public String getCorrelationKey() {
@@ -121,15 +113,9 @@ public final class Mailbox {
     return getChannels().getSize() > getInlineChannels().size();
   }
 
-  /**
-   * Reads the embedded instance from a record of the kind {@link RecordKind#MAILBOX}. Only the
-   * definition keys of its elements are certain to be current. The result is empty for a delta.
-   */
-  public static RecordSection parseInstanceSection(KeyValue record) {
-    if (MailboxRecords.isDeltaKey(record.key())) {
-      return RecordSection.EMPTY;
-    }
-    RecordReader reader = new RecordReader(RecordSection.of(record.value()));
+  /** Reads the embedded instance from a record of the kind {@link RecordKind#MAILBOX}. */
+  public static RecordSection parseInstanceSection(ByteString mailboxRecord) {
+    RecordReader reader = new RecordReader(RecordSection.of(mailboxRecord));
     reader.readKey();
     return reader.readSection();
   }
@@ -193,17 +179,11 @@ public final class Mailbox {
   public void embedInstance(long key) {
     instanceKey = key;
     instanceSection = RecordSection.EMPTY;
-    hasChangedProcesses = true;
   }
 
-  /**
-   * Makes {@link #saveMailbox} write the embedded instance anew.
-   *
-   * @param hasSameProcesses its inline elements have the definition keys that they had when read
-   */
-  public void setInstanceEncoder(InstanceEncoder encoder, boolean hasSameProcesses) {
+  /** Makes {@link #saveMailbox} write the embedded instance anew. */
+  public void setInstanceEncoder(InstanceEncoder encoder) {
     instanceEncoder = encoder;
-    hasChangedProcesses |= !hasSameProcesses;
   }
 
   public void saveMailbox() {
@@ -224,7 +204,9 @@ public final class Mailbox {
       startLocks = null;
     }
     if (instanceKey == 0 && !hasChannels && startLocks == null) {
-      records.deleteRecords();
+      if (!stored.isEmpty()) {
+        state.getTransaction().delete(storageKey);
+      }
       return;
     }
 
@@ -232,7 +214,10 @@ public final class Mailbox {
     if (startLocks != null) {
       startLocks.saveEntries(writer);
     }
-    records.putContents(writer.toSection(), hasChangedProcesses);
+    RecordSection updated = writer.toSection();
+    if (!updated.hasSameBytes(stored)) {
+      state.getTransaction().put(storageKey, updated.copyToByteString());
+    }
   }
 
   /** Returns whether the mailbox has a channel. */
