@@ -139,6 +139,7 @@ public final class DataDirectory implements AutoCloseable {
   public synchronized void raiseVersion(int featureLevel) {
     FileStore files = new DiskFileStore(root.resolve(DiskOpener.DISK));
     DiskIdentity.read(files).raiseVersion(files, featureLevel);
+    disk.state().raiseVersion(featureLevel);
   }
 
   /** Whether it holds a damaged disk, and so has belonged to a cluster. Blocks. */

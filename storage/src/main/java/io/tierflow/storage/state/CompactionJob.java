@@ -59,6 +59,7 @@ record CompactionJob(
     try (TableMerger merger =
             new TableMerger(
                 compaction.outputLevel() == SortedRun.LAST_LEVEL,
+                compressesBlocks,
                 compaction.maxFileBytes(),
                 () -> allocateOutputName(database.directory()),
                 this::admitBytes);
@@ -69,9 +70,7 @@ record CompactionJob(
           .setOutputFileSizeLimit(compaction.maxFileBytes());
       // A file of level 0 needs the epoch number of its inputs, which RocksDB's API does not tell.
       TableMerger.Result result =
-          compressesBlocks || compaction.outputLevel() == 0
-              ? null
-              : tryMerge(merger, names, oldestSnapshotSequence);
+          compaction.outputLevel() == 0 ? null : tryMerge(merger, names, oldestSnapshotSequence);
       try (FileChannel directory = FileChannel.open(database.directory());
           var _ =
               CompactionService.offerResult(

@@ -10,6 +10,7 @@ import org.rocksdb.RocksDB;
  * An open database, as its stores share it.
  *
  * @param damageCount the stores that this process has found to be damaged
+ * @param compressesBlocks whether all new tables get compressed data blocks
  */
 record RocksDatabase(
     RocksDB db,
@@ -18,7 +19,8 @@ record RocksDatabase(
     ColumnFamilyBatcher columnFamilies,
     AtomicLong damageCount,
     LoopReadCounts loopReads,
-    AtomicBoolean abortsCompactions) {
+    AtomicBoolean abortsCompactions,
+    AtomicBoolean compressesBlocks) {
   RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
     this(
         db,
@@ -27,6 +29,7 @@ record RocksDatabase(
         new ColumnFamilyBatcher(db),
         new AtomicLong(),
         new LoopReadCounts(new LongAdder(), new LongAdder()),
+        new AtomicBoolean(),
         new AtomicBoolean());
   }
 

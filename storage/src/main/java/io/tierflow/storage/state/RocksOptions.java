@@ -112,7 +112,7 @@ final class RocksOptions implements AutoCloseable {
             .setEnableIndexCompression(false);
     return addResource(new ColumnFamilyOptions())
         .setTableFormatConfig(format)
-        // The leader has compressed the values. See journal/value-compression.md.
+        // Each flush and compaction chooses its own compression.
         .setCompressionType(CompressionType.NO_COMPRESSION)
         // CompactionScheduler chooses the compactions.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)

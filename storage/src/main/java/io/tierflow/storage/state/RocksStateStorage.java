@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RocksStateStorage implements StateStorage, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStateStorage.class);
+  private static final int BLOCK_COMPRESSION_LEVEL = 5;
 
   private final RocksDatabase database;
   private final DiskSpace diskSpace;
@@ -83,6 +84,16 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
         DatabaseOpener.openDatabase(
             directory, new RocksOptions(settings, DatabaseOpener.hasMostlyDirectTables(directory))),
         Volume.ofDirectory(directory));
+  }
+
+  /**
+   * Call with the directory's version. The previous release reads compressed blocks only through
+   * RocksDB, which is slower, and would expand them in its compactions.
+   */
+  public void raiseVersion(int featureLevel) {
+    if (featureLevel >= BLOCK_COMPRESSION_LEVEL) {
+      database.compressesBlocks().set(true);
+    }
   }
 
   /** Returns one task for each table file, which verifies its checksums and reports damage. */

@@ -108,7 +108,7 @@ final class RocksStore implements RocksReader {
           !callIfIntact(
               () -> {
                 Path file = database.directory().resolve(FLUSH_FILE);
-                buffer.writeTable(file, this::isDeletionNeeded);
+                buffer.writeTable(file, database.compressesBlocks().get(), this::isDeletionNeeded);
                 exports.forEach(export -> export.addIncrement(file));
                 List<String> files = List.of(file.toString());
                 database.db().ingestExternalFile(handle, files, database.options().ingestion);
@@ -173,7 +173,9 @@ final class RocksStore implements RocksReader {
           }
           new CompactionJob(database, handle, compaction, () -> state != State.OPEN)
               .runCompaction(
-                  getDamage() == null && inspector.needsBlockCompression(compaction.inputs()),
+                  database.compressesBlocks().get()
+                      || (getDamage() == null
+                          && inspector.needsBlockCompression(compaction.inputs())),
                   this::findOldestSnapshotSequence);
           return true;
         },

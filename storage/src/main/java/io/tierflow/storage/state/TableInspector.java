@@ -75,8 +75,9 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
   }
 
   /**
-   * Release 0.1.0 compressed blocks instead of values. A compaction of its records keeps doing so
-   * until most of them have been rewritten, so that an upgrade does not fill the disk.
+   * Release 0.1.0 compressed blocks instead of values. Below feature level 5, a compaction of its
+   * records keeps doing so until most of them have been rewritten, so that an upgrade does not fill
+   * the disk.
    */
   boolean needsBlockCompression(List<TableFile> inputs) throws RocksDBException {
     Set<String> names = inputs.stream().map(TableFile::name).collect(Collectors.toSet());

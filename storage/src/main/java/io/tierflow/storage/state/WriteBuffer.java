@@ -130,11 +130,13 @@ final class WriteBuffer {
   }
 
   /** Creates the synced table {@code file} from this buffer, which is not empty. */
-  void writeTable(Path file, BiPredicate<byte[], byte[]> isDeletionNeeded) {
+  void writeTable(
+      Path file, boolean compressesBlocks, BiPredicate<byte[], byte[]> isDeletionNeeded) {
     try {
       // After a crash during an ingestion, the name can be a second link to a live table.
       Files.deleteIfExists(file);
-      try (TableBuilder table = new TableBuilder(file, TableBuilder.Origin.FLUSH)) {
+      try (TableBuilder table =
+          new TableBuilder(file, TableBuilder.Origin.FLUSH, compressesBlocks)) {
         IntBuffer group = IntBuffer.allocate(PREFETCH_COUNT);
         visitRecords(
             new byte[0],

@@ -42,7 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test chooses every compaction: the scheduler sees no free space, and so starts none. */
 class CompactionJobTest {
@@ -67,12 +67,14 @@ class CompactionJobTest {
 
   /** Small files cut many deleted ranges. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void mergedTablesMatchASortedMapAlsoAfterARestartAndATransfer(long seed) throws IOException {
+  @CsvSource({"1, 4", "2, 4", "3, 4", "4, 5", "5, 5"})
+  void mergedTablesMatchASortedMapAlsoAfterARestartAndATransfer(long seed, int featureLevel)
+      throws IOException {
     Random random = new Random(seed);
     List<ByteString> keys = Stream.generate(() -> createRandomKey(random)).limit(1500).toList();
     SimulatedKeyValueStore model = new SimulatedKeyValueStore();
     for (int round = 0; round < 12; round++) {
+      storage.raiseVersion(round < 3 ? 4 : featureLevel);
       for (int flush = random.nextInt(3); flush >= 0; flush--) {
         List<MutationBatch> batches = List.of(createRandomBatch(random, keys));
         model.write(batches);

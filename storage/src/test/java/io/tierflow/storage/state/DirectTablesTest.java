@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table files that this module writes and reads itself, against those of RocksDB. */
@@ -63,8 +64,9 @@ class DirectTablesTest {
 
   /** Open snapshots make compactions keep several versions of a key, and the deleted ranges. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void bothReadersMatchASortedMapThroughFlushesAndCompactions(long seed) {
+  @CsvSource({"1, 4", "2, 4", "3, 4", "4, 5", "5, 5"})
+  void bothReadersMatchASortedMapThroughFlushesAndCompactions(long seed, int featureLevel) {
+    storage.raiseVersion(featureLevel);
     Random random = new Random(seed);
     List<ByteString> keys = Stream.generate(() -> createRandomKey(random)).limit(1500).toList();
     SimulatedKeyValueStore model = new SimulatedKeyValueStore();

@@ -42,6 +42,12 @@ final class StoreFixture {
     return ByteString.copyFrom(value);
   }
 
+  /** Returns as many bytes as {@code value} has, of which the second half repeats the first. */
+  static ByteString createCompressibleValue(ByteString value) {
+    ByteString half = value.substring(0, value.size() / 2);
+    return half.concat(value.substring(0, value.size() - half.size()));
+  }
+
   static void putRecords(KeyValueStore store, IntStream ids, int version, int valueBytes) {
     writeMutations(
         store,
@@ -80,7 +86,8 @@ final class StoreFixture {
         mutation.setRangeEnd(key.substring(0, prefixBytes).concat(end));
       } else if (choice > 400) {
         int maxBytes = choice < 410 ? 100_000 : 600;
-        mutation.setValue(createValue(random.nextInt(), 0, random.nextInt(maxBytes)));
+        ByteString value = createValue(random.nextInt(), 0, random.nextInt(maxBytes));
+        mutation.setValue(choice % 3 == 0 ? createCompressibleValue(value) : value);
       }
     }
     return batch.build();
@@ -95,7 +102,7 @@ final class StoreFixture {
   }
 
   /** Like a replica, this writes the applied position with each batch. */
-  private static void writeMutations(
+  static void writeMutations(
       KeyValueStore store, IntStream ids, IntFunction<Mutation.Builder> createMutation) {
     Mutation.Builder position =
         Mutation.newBuilder()

@@ -10,6 +10,10 @@ import java.util.Arrays;
  * value.
  */
 final class BlockCursor {
+  /** A larger buffer is not kept for the next block. */
+  private static final int MAX_REUSED_BYTES = 64 << 10;
+
+  private byte[] decompressed = {};
   private byte[] block = {};
   private int entriesEnd;
   private int offset;
@@ -17,8 +21,31 @@ final class BlockCursor {
   private int keyBytes;
   private int valueBytes;
 
-  /** Returns false if the block in this part of {@code array} has another layout. */
+  /** Returns the size of the entries and restart points of a block for {@link #openBlock}. */
+  static int readPlainSize(byte[] array, int start, int sizeBytes) {
+    return array[start + sizeBytes] == TableFormat.LZ4_BLOCK_TYPE
+        ? BlockCompression.readOriginalSize(array, start)
+        : sizeBytes;
+  }
+
+  /**
+   * Returns false if the block in this part of {@code array} has another layout or compression. Its
+   * trailer follows that part, and has been verified.
+   */
   boolean openBlock(byte[] array, int start, int sizeBytes) {
+    byte type = array[start + sizeBytes];
+    if (type != TableFormat.LZ4_BLOCK_TYPE) {
+      return type == TableFormat.PLAIN_BLOCK_TYPE && openPlainBlock(array, start, sizeBytes);
+    }
+    int plainBytes = BlockCompression.readOriginalSize(array, start);
+    if (decompressed.length < plainBytes || decompressed.length > MAX_REUSED_BYTES) {
+      decompressed = new byte[Math.max(plainBytes, 2 * TableFormat.DATA_BLOCK_BYTES)];
+    }
+    return BlockCompression.decompressBlock(array, start, sizeBytes, decompressed)
+        && openPlainBlock(decompressed, 0, plainBytes);
+  }
+
+  private boolean openPlainBlock(byte[] array, int start, int sizeBytes) {
     int restartCount =
         TableFormat.decodeRestartCount(
             (int) TableFormat.INTS.get(array, start + sizeBytes - Integer.BYTES));

@@ -53,7 +53,9 @@ final class BlockReader {
         readEntries(
             new Handle(footerOffset - BLOCK_TRAILER_BYTES - metaIndexBytes, metaIndexBytes));
     properties = readEntries(requireMetaBlock(TableFormat.PROPERTIES_BLOCK));
-    requireProperty(TableFormat.COMPRESSION_PROPERTY, TableFormat.NO_COMPRESSION);
+    if (!hasProperty(TableFormat.COMPRESSION_PROPERTY, TableFormat.LZ4_COMPRESSION)) {
+      requireProperty(TableFormat.COMPRESSION_PROPERTY, TableFormat.NO_COMPRESSION);
+    }
     requireProperty(TableFormat.WHOLE_KEY_FILTER_PROPERTY, "1");
   }
 
@@ -114,15 +116,17 @@ final class BlockReader {
       throw createDamageException(handle);
     }
     requireIntact(handle, target.asByteBuffer());
+    requirePlainLayout(target.asByteBuffer().get(handle.sizeBytes) == TableFormat.PLAIN_BLOCK_TYPE);
     return target.asByteBuffer().limit(handle.sizeBytes).order(LITTLE_ENDIAN);
   }
 
-  /** Blocks. Returns the block with its trailer. */
+  /** Blocks. Returns the meta block with its trailer. */
   byte[] requireBlock(Handle handle) throws IOException {
     byte[] block = new byte[handle.getStoredBytes()];
     if (!readBlock(handle, block, true)) {
       throw createDamageException(handle);
     }
+    requirePlainLayout(block[handle.sizeBytes] == TableFormat.PLAIN_BLOCK_TYPE);
     return block;
   }
 
@@ -148,19 +152,23 @@ final class BlockReader {
 
   private boolean isIntact(Handle handle, ByteBuffer source) {
     int end = source.position() + handle.sizeBytes;
-    boolean isUncompressed = source.get(end) == 0;
+    byte type = source.get(end);
     int storedChecksum = source.order(LITTLE_ENDIAN).getInt(end + 1);
-    return isUncompressed
-        && storedChecksum
-            == TableFormat.computeBlockChecksum(source.limit(end), checksumSalt, handle.fileOffset);
+    return storedChecksum
+        == TableFormat.computeBlockChecksum(
+            source.limit(end), type, checksumSalt, handle.fileOffset);
   }
 
   private static IOException createDamageException(Handle handle) {
     return new IOException("The block at offset " + handle.fileOffset + " is damaged");
   }
 
+  private boolean hasProperty(String name, String expectedValue) {
+    return US_ASCII.encode(expectedValue).equals(properties.get(name));
+  }
+
   private void requireProperty(String name, String expectedValue) throws IOException {
-    if (!US_ASCII.encode(expectedValue).equals(properties.get(name))) {
+    if (!hasProperty(name, expectedValue)) {
       throw new IOException("The table property %s is not %s".formatted(name, expectedValue));
     }
   }

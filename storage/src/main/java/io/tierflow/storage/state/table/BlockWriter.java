@@ -52,10 +52,15 @@ final class BlockWriter implements AutoCloseable {
 
   /** Returns the encoded handle of the block. */
   byte[] writeBlock(ByteBuffer block) throws IOException {
+    return writeBlock(block, TableFormat.PLAIN_BLOCK_TYPE);
+  }
+
+  /** The same for a block that is already in the form of the compression {@code type}. */
+  byte[] writeBlock(ByteBuffer block, byte type) throws IOException {
     int handleBytes = writeVarint(handle, writeVarint(handle, 0, sizeBytes), block.remaining());
-    int checksum = TableFormat.computeBlockChecksum(block.mark(), checksumSalt, sizeBytes);
+    int checksum = TableFormat.computeBlockChecksum(block.mark(), type, checksumSalt, sizeBytes);
     appendBytes(block.reset());
-    appendBytes(trailer.clear().putInt(1, checksum));
+    appendBytes(trailer.clear().put(0, type).putInt(1, checksum));
     return Arrays.copyOf(handle, handleBytes);
   }
 

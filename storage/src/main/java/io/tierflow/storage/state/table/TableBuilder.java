@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one table file that RocksDB can read, from records in ascending key order. */
 public final class TableBuilder implements AutoCloseable {
@@ -37,6 +38,7 @@ public final class TableBuilder implements AutoCloseable {
   private final Origin origin;
   private final long tableId = RANDOM.nextLong(1, 1L << 62);
   private final BlockWriter writer;
+  private final @Nullable BlockCompression compression;
   private final BlockBuilder data = new BlockBuilder(DATA_RESTART_INTERVAL, true);
   private final BlockBuilder index = new BlockBuilder(1, false);
   private final BlockBuilder rangeDeletions = new BlockBuilder(1, true);
@@ -53,7 +55,8 @@ public final class TableBuilder implements AutoCloseable {
   private long totalKeyBytes;
   private long totalValueBytes;
 
-  public TableBuilder(Path file, Origin origin) throws IOException {
+  public TableBuilder(Path file, Origin origin, boolean compressesBlocks) throws IOException {
+    compression = compressesBlocks ? new BlockCompression() : null;
     this.file = file;
     this.origin = origin;
     writer = new BlockWriter(file, RANDOM.nextInt() | 1);
@@ -163,7 +166,14 @@ public final class TableBuilder implements AutoCloseable {
   }
 
   private void writeDataBlock(byte[] separator) throws IOException {
-    index.addEntry(separator, NO_TRAILER, writer.writeBlock(data.finishBlock()));
+    ByteBuffer block = data.finishBlock();
+    ByteBuffer compressed = compression == null ? null : compression.compressBlock(block);
+    index.addEntry(
+        separator,
+        NO_TRAILER,
+        compressed == null
+            ? writer.writeBlock(block)
+            : writer.writeBlock(compressed, TableFormat.LZ4_BLOCK_TYPE));
     dataBlockCount++;
   }
 
@@ -217,7 +227,9 @@ public final class TableBuilder implements AutoCloseable {
       properties.put("rocksdb.external_sst_file.global_seqno", new byte[Long.BYTES]);
       properties.put(TableFormat.INGESTION_VERSION_PROPERTY, new byte[] {2, 0, 0, 0});
     }
-    properties.put(TableFormat.COMPRESSION_PROPERTY, TableFormat.NO_COMPRESSION.getBytes(US_ASCII));
+    String compressionName =
+        compression == null ? TableFormat.NO_COMPRESSION : TableFormat.LZ4_COMPRESSION;
+    properties.put(TableFormat.COMPRESSION_PROPERTY, compressionName.getBytes(US_ASCII));
     return properties;
   }
 

@@ -8,8 +8,9 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * Version 6 of the block-based table format, with CRC32C and without compression. A file is its
- * data blocks, the meta blocks, a block that names those, and a footer. Integers are little-endian.
+ * Version 6 of the block-based table format, with CRC32C, and with plain or LZ4 data blocks. A file
+ * is its data blocks, the meta blocks, a block that names those, and a footer. Integers are
+ * little-endian.
  */
 public final class TableFormat {
   public static final int VERSION = 6;
@@ -31,8 +32,11 @@ public final class TableFormat {
   static final int FOOTER_VERSION = 41;
   static final int FOOTER_MAGIC = 45;
 
-  /** Each block is followed by its compression type, which is 0 for none, and a checksum. */
+  /** Each block is followed by its compression type and a checksum. */
   static final int BLOCK_TRAILER_BYTES = 5;
+
+  static final byte PLAIN_BLOCK_TYPE = 0;
+  static final byte LZ4_BLOCK_TYPE = 4;
 
   /** Each key of a record is followed by its type in one byte and a sequence number in seven. */
   static final int KEY_TRAILER_BYTES = 8;
@@ -51,6 +55,7 @@ public final class TableFormat {
 
   static final String COMPRESSION_PROPERTY = "rocksdb.compression";
   static final String NO_COMPRESSION = "NoCompression";
+  static final String LZ4_COMPRESSION = "LZ4";
   static final String WHOLE_KEY_FILTER_PROPERTY = "rocksdb.block.based.table.whole.key.filtering";
   static final String INGESTION_VERSION_PROPERTY = "rocksdb.external_sst_file.version";
   static final String DATA_BLOCK_COUNT_PROPERTY = "rocksdb.num.data.blocks";
@@ -62,11 +67,11 @@ public final class TableFormat {
 
   private TableFormat() {}
 
-  /** Covers the remainder of {@code block}, and the compression type 0. */
-  static int computeBlockChecksum(ByteBuffer block, int salt, long fileOffset) {
+  /** Covers the remainder of {@code block}, and its compression type. */
+  static int computeBlockChecksum(ByteBuffer block, byte type, int salt, long fileOffset) {
     CRC32C checksum = new CRC32C();
     checksum.update(block);
-    checksum.update(0);
+    checksum.update(type);
     return finishChecksum(checksum, salt, fileOffset);
   }
 

@@ -29,6 +29,7 @@ public final class TableMerger implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TableMerger.class);
 
   private final boolean isOldestRun;
+  private final boolean compressesBlocks;
   private final long maxFileBytes;
   private final Supplier<Path> outputPaths;
   private final Throttle throttle;
@@ -48,8 +49,13 @@ public final class TableMerger implements AutoCloseable {
    * @param outputPaths returns unused names
    */
   public TableMerger(
-      boolean isOldestRun, long maxFileBytes, Supplier<Path> outputPaths, Throttle throttle) {
+      boolean isOldestRun,
+      boolean compressesBlocks,
+      long maxFileBytes,
+      Supplier<Path> outputPaths,
+      Throttle throttle) {
     this.isOldestRun = isOldestRun;
+    this.compressesBlocks = compressesBlocks;
     this.maxFileBytes = maxFileBytes;
     this.outputPaths = outputPaths;
     this.throttle = throttle;
@@ -144,7 +150,8 @@ public final class TableMerger implements AutoCloseable {
       output =
           new TableBuilder(
               createdPaths.getLast(),
-              isOldestRun ? TableBuilder.Origin.FULL_MERGE : TableBuilder.Origin.MERGE);
+              isOldestRun ? TableBuilder.Origin.FULL_MERGE : TableBuilder.Origin.MERGE,
+              compressesBlocks);
       admittedOutputBytes = 0;
     }
     return output;

@@ -102,6 +102,7 @@ final class TableReader implements AutoCloseable {
     byte[] array = isLarge ? new byte[handle.getStoredBytes()] : buffer.array;
     BlockCursor cursor = isLarge ? new BlockCursor() : buffer.cursor;
     return blocks.readBlock(handle, array, mayBlock)
+            && (mayBlock || BlockCursor.readPlainSize(array, 0, handle.sizeBytes()) <= BUFFER_BYTES)
             && cursor.openBlock(array, 0, handle.sizeBytes())
         ? searchBlock(cursor, key, deletionSequence)
         : Lookup.UNDECIDED;
