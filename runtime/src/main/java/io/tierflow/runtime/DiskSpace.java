@@ -32,15 +32,22 @@ public final class DiskSpace {
   }
 
   private final LongSupplier usableBytes;
+  private final LongSupplier temporaryBytes;
   private final long minFreeBytes;
   private final Map<Purpose, Long> reservedBytesByPurpose = new EnumMap<>(Purpose.class);
 
+  public DiskSpace(LongSupplier usableBytes, long minFreeBytes) {
+    this(usableBytes, () -> 0, minFreeBytes);
+  }
+
   /**
    * @param usableBytes returns the current free space of the file system
+   * @param temporaryBytes returns what the running compactions have written
    * @param minFreeBytes the free space below which the node refuses new work from clients
    */
-  public DiskSpace(LongSupplier usableBytes, long minFreeBytes) {
+  public DiskSpace(LongSupplier usableBytes, LongSupplier temporaryBytes, long minFreeBytes) {
     this.usableBytes = usableBytes;
+    this.temporaryBytes = temporaryBytes;
     this.minFreeBytes = minFreeBytes;
   }
 
@@ -52,6 +59,16 @@ public final class DiskSpace {
       unusedBytes = Math.min(unusedBytes, freeBytes / 2);
     }
     return Math.max(0, freeBytes - getReservedBytes() - unusedBytes);
+  }
+
+  /**
+   * Returns the free space above {@code minFreeBytes} for lasting data, such as the log. It
+   * includes what compactions have reserved or written, since they return that space.
+   */
+  public synchronized long getSpareBytes() {
+    long lastingBytes = getReservedBytes() - getReservedBytes(Purpose.COMPACTION);
+    return Math.max(
+        0, usableBytes.getAsLong() + temporaryBytes.getAsLong() - lastingBytes - minFreeBytes);
   }
 
   /** Returns the bytes that are reserved and not yet written. */

@@ -96,9 +96,7 @@ public final class DataDirectory implements AutoCloseable {
         tokenFile.writeLabel();
       }
       DiskSpace diskSpace = directory.getStateStorage().getDiskSpace();
-      directory
-          .getLogStorage()
-          .limitToDiskSpace(() -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE));
+      directory.getLogStorage().limitToDiskSpace(diskSpace::getSpareBytes);
       return directory;
     } catch (RuntimeException e) {
       if (tokenFile != null) {

@@ -62,7 +62,8 @@ record CompactionJob(
                 compressesBlocks,
                 compaction.maxFileBytes(),
                 () -> allocateOutputName(database.directory()),
-                this::admitBytes);
+                this::admitBytes,
+                database.mergeOutputBytes()::addAndGet);
         CompactionOptions options = new CompactionOptions()) {
       options
           .setCompression(

@@ -5,7 +5,10 @@ import io.tierflow.runtime.DiskSpace.Purpose;
 import io.tierflow.runtime.DiskSpace.Reservation;
 import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.CompactionPacer;
+import io.tierflow.storage.state.compaction.GarbagePolicy;
+import io.tierflow.storage.state.compaction.MergePolicy;
 import io.tierflow.storage.state.compaction.SpaceBudget;
+import io.tierflow.storage.state.compaction.TableLayout;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +33,9 @@ final class CompactionScheduler implements AutoCloseable {
   /** Half of the number at which flushes wait. */
   private static final int BACKLOG_RUN_COUNT = 24;
 
+  /** Spans several flushes at any rate that exceeds the minimum of {@link CompactionPacer}. */
+  private static final double FLUSH_RATE_WINDOW_SECONDS = 30;
+
   private final RocksDatabase database;
   private final DiskSpace diskSpace;
   private final Volume volume;
@@ -43,6 +49,8 @@ final class CompactionScheduler implements AutoCloseable {
   private final ExecutorService workers;
 
   private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
+  private double flushBytesPerSecond;
+  private long flushRateNanos = System.nanoTime();
   private int runningCount;
 
   /** The running compactions of stores that have fallen behind. */
@@ -85,18 +93,22 @@ final class CompactionScheduler implements AutoCloseable {
     stores.forEach(store -> compactors.computeIfAbsent(store, this::createCompactor));
     List<Candidate> candidates =
         compactors.values().stream()
-            .map(compactor -> new Candidate(compactor, compactor.tables.getLayout().runs().size()))
+            .map(compactor -> new Candidate(compactor, compactor.tables.getLayout()))
             .sorted(Comparator.comparingInt(Candidate::runCount).reversed())
             .toList();
+    double toleratedFraction = computeToleratedFraction();
     long bytesPerSecond =
-        CompactionPacer.computeBytesPerSecond(candidates.stream().mapToInt(Candidate::runCount));
+        Math.max(
+            CompactionPacer.computeBytesPerSecond(
+                candidates.stream().mapToInt(Candidate::runCount)),
+            CompactionPacer.computeReclaimRate(measureFlushRate(), toleratedFraction / 2));
     urgent = computeSpareBytes() < diskSpace.getMinFreeBytes();
     if (urgent && isReclaiming()) {
       bytesPerSecond = Math.max(bytesPerSecond, CompactionPacer.URGENT_BYTES_PER_SECOND);
     }
     database.options().compactionLimiter.setBytesPerSecond(bytesPerSecond);
-    double toleratedFraction = computeToleratedFraction();
     candidates.forEach(candidate -> candidate.compactor.checkGarbage(toleratedFraction));
+    planReclaim(candidates);
     if (abortIfDiskIsFull()) {
       return;
     }
@@ -104,6 +116,34 @@ final class CompactionScheduler implements AutoCloseable {
     startCompactions(candidates, () -> urgent);
     // Otherwise space is reclaimed in one store at a time, by a thread that has nothing else to do.
     startCompactions(candidates, () -> !isReclaiming());
+  }
+
+  /** Returns the bytes per second, as an exponential moving average. */
+  private double measureFlushRate() {
+    long nowNanos = System.nanoTime();
+    double decay = Math.exp((flushRateNanos - nowNanos) / 1e9 / FLUSH_RATE_WINDOW_SECONDS);
+    flushRateNanos = nowNanos;
+    flushBytesPerSecond =
+        flushBytesPerSecond * decay
+            + database.flushedBytes().getAndSet(0) / FLUSH_RATE_WINDOW_SECONDS;
+    return flushBytesPerSecond;
+  }
+
+  /** Garbage of less than one flush is left until a store needs a merge in any case. */
+  private void planReclaim(List<Candidate> candidates) {
+    List<TableLayout> layouts = candidates.stream().map(Candidate::layout).toList();
+    if (isReclaiming() || !GarbagePolicy.hasExcessGarbage(layouts)) {
+      return;
+    }
+    boolean isSignificant = GarbagePolicy.sumUpperBytes(layouts) > volume.getMaxFlushBytes();
+    candidates.stream()
+        .filter(candidate -> isSignificant || candidate.runCount() >= MergePolicy.TRIGGER_RUN_COUNT)
+        .filter(candidate -> candidate.compactor.canStartFullCompaction())
+        .filter(candidate -> GarbagePolicy.hasExcessGarbage(List.of(candidate.layout)))
+        .max(
+            Comparator.comparingDouble(
+                candidate -> GarbagePolicy.computeGarbageRatio(candidate.layout)))
+        .ifPresent(candidate -> candidate.compactor.planReclaim());
   }
 
   /**
@@ -160,16 +200,20 @@ final class CompactionScheduler implements AutoCloseable {
     return aborting;
   }
 
-  private record Candidate(StoreCompactor compactor, int runCount) {
+  private record Candidate(StoreCompactor compactor, TableLayout layout) {
+    int runCount() {
+      return layout.runs().size();
+    }
+
     boolean hasBacklog() {
-      return runCount >= BACKLOG_RUN_COUNT;
+      return runCount() >= BACKLOG_RUN_COUNT;
     }
   }
 
   /**
-   * Garbage may take twice as much space as is still free for new data. That is less than the merge
-   * policy leaves only once the free space is below about 15% of the stores' size, and it is zero
-   * on a node that refuses work.
+   * Garbage may take twice as much space as is still free for new data. That is less than {@link
+   * GarbagePolicy} leaves only once the free space is below about a fifth of the stores' size, and
+   * it is zero on a node that refuses work.
    */
   private double computeToleratedFraction() {
     long storedBytes =
@@ -181,10 +225,7 @@ final class CompactionScheduler implements AutoCloseable {
 
   /** A node that refuses work resumes at an eighth above the minimum of free space. */
   private long computeSpareBytes() {
-    long otherReservedBytes =
-        diskSpace.getReservedBytes() - diskSpace.getReservedBytes(Purpose.COMPACTION);
-    long resumeBytes = diskSpace.getMinFreeBytes() + diskSpace.getMinFreeBytes() / 8;
-    return Math.max(0, diskSpace.getUsableBytes() - otherReservedBytes - resumeBytes);
+    return Math.max(0, diskSpace.getSpareBytes() - diskSpace.getMinFreeBytes() / 8);
   }
 
   private SpaceBudget computeBudget() {

@@ -10,6 +10,9 @@ import org.rocksdb.RocksDB;
  * An open database, as its stores share it.
  *
  * @param damageCount the stores that this process has found to be damaged
+ * @param flushedBytes the size of the tables that were flushed since the last schedule of
+ *     compactions
+ * @param mergeOutputBytes what the running merges have written
  * @param compressesBlocks whether all new tables get compressed data blocks
  */
 record RocksDatabase(
@@ -18,6 +21,8 @@ record RocksDatabase(
     Path directory,
     ColumnFamilyBatcher columnFamilies,
     AtomicLong damageCount,
+    AtomicLong flushedBytes,
+    AtomicLong mergeOutputBytes,
     LoopReadCounts loopReads,
     AtomicBoolean abortsCompactions,
     AtomicBoolean compressesBlocks) {
@@ -27,6 +32,8 @@ record RocksDatabase(
         options,
         directory,
         new ColumnFamilyBatcher(db),
+        new AtomicLong(),
+        new AtomicLong(),
         new AtomicLong(),
         new LoopReadCounts(new LongAdder(), new LongAdder()),
         new AtomicBoolean(),

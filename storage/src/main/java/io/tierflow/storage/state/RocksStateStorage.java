@@ -56,7 +56,11 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
           "The file system of {} has no non-blocking reads, so each read of a table waits for a thread pool. ext4 and XFS are faster",
           database.directory());
     }
-    diskSpace = new DiskSpace(volume.usableBytes(), database.options().minFreeDiskBytes);
+    diskSpace =
+        new DiskSpace(
+            volume.usableBytes(),
+            database.mergeOutputBytes()::get,
+            database.options().minFreeDiskBytes);
     scheduler = new FlushScheduler(database, volume);
     opened
         .handles()

@@ -109,6 +109,7 @@ final class RocksStore implements RocksReader {
               () -> {
                 Path file = database.directory().resolve(FLUSH_FILE);
                 buffer.writeTable(file, database.compressesBlocks().get(), this::isDeletionNeeded);
+                database.flushedBytes().addAndGet(file.toFile().length());
                 exports.forEach(export -> export.addIncrement(file));
                 List<String> files = List.of(file.toString());
                 database.db().ingestExternalFile(handle, files, database.options().ingestion);

@@ -33,8 +33,7 @@ final class StateMaintenance implements AutoCloseable {
         maintenanceThread,
         COMPACTION_INTERVAL_MILLIS,
         () -> {
-          flushScheduler.setSpareDiskBytes(
-              diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE));
+          flushScheduler.setSpareDiskBytes(diskSpace.getSpareBytes());
           compactionScheduler.scheduleCompactions();
         });
     repeatTask(

@@ -73,14 +73,24 @@ final class StoreCompactor {
     }
   }
 
-  /** Whether a full compaction that {@link #checkGarbage} has planned is running. */
+  /** Whether a full compaction could start once the store's running merges have ended. */
+  boolean canStartFullCompaction() {
+    return fullCompaction == null && !tables.hasExport() && tables.getDamage() == null;
+  }
+
+  /** Plans a full compaction, until the next {@link #checkGarbage}. */
+  void planReclaim() {
+    reclaimDue = true;
+  }
+
+  /** Whether a planned full compaction is running. */
   boolean isReclaiming() {
     return reclaiming && fullCompaction != null;
   }
 
   /**
    * Returns a compaction that fits {@code budget}, and marks its files busy. With {@code
-   * mayReclaim}, it may start a full compaction that only {@link #checkGarbage} has planned.
+   * mayReclaim}, it may start a full compaction that is planned and not otherwise due.
    */
   @Nullable Compaction startCompaction(SpaceBudget budget, boolean mayReclaim) {
     if (System.nanoTime() - retryNanos < 0) {
@@ -104,7 +114,8 @@ final class StoreCompactor {
           new FullCompaction(maxFileBytes, tables::hasLiveRecords, previousPassIncomplete);
     }
     Compaction compaction = selectStep(layout, budget);
-    if (compaction == null) {
+    if (compaction == null
+        && !(canStartFullCompaction() && MergePolicy.awaitsFullCompaction(layout))) {
       compaction =
           MergePolicy.selectMerge(
               layout, countIdleRuns(layout), budget.targetBytes(), maxFileBytes, maxLevelZeroBytes);

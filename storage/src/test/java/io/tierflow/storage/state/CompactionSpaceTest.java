@@ -14,6 +14,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.storage.state.compaction.Compaction;
+import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,6 +107,7 @@ class CompactionSpaceTest {
   void nearlyFullDiskAppliesNewDeletionsBeforeItRewritesTheOldestRun() {
     fillStore();
     List<TableFile> oldestFiles = getTables(store).getLayout().runs().getLast().files();
+    capacityBytes.set(0);
     putRecords(store, range(RECORD_COUNT, RECORD_COUNT + 7000), 0, VALUE_BYTES);
     store.flush();
     deleteRecords(store, range(RECORD_COUNT, RECORD_COUNT + 7000));
@@ -282,6 +285,41 @@ class CompactionSpaceTest {
     waitUntil("the space is free", () -> measureTableBytes(directory) < initialBytes * 2 / 3);
   }
 
+  /** The log takes half of the spare space, and so lost it to each large compaction. */
+  @Test
+  void compactionLeavesTheSpareSpaceOfTheLogUnchanged() {
+    fillStore();
+    deleteRecords(store, range(0, RECORD_COUNT / 2));
+    store.flush();
+    storage.close();
+    long initialBytes = measureTableBytes(directory);
+    capacityBytes.set(initialBytes + SETTINGS.minFreeDiskBytes() + 50 * MIB);
+    openStorage();
+
+    waitUntil(
+        "the space is free",
+        () -> {
+          assertThat(storage.getDiskSpace().getSpareBytes()).isGreaterThan(47 * MIB);
+          return measureTableBytes(directory) < initialBytes * 2 / 3;
+        });
+  }
+
+  /** No store reaches the eight runs at which it would be merged by itself. */
+  @Test
+  void overwrittenRecordsOfAllStoresStayBelowAThirdOfTheLiveOnes() {
+    List<KeyValueStore> stores = range(1, 5).mapToObj(storage::openStore).toList();
+    long liveBytes = 0;
+    for (int version = 0; version < 7; version++) {
+      for (KeyValueStore target : stores) {
+        putRecords(target, range(0, version == 0 ? 3500 : 400), version, VALUE_BYTES);
+        target.flush();
+      }
+      liveBytes = version == 0 ? measureTableBytes(directory) : liveBytes;
+      long maxBytes = liveBytes * 7 / 5;
+      waitUntil("the garbage is bounded", () -> measureTableBytes(directory) < maxBytes);
+    }
+  }
+
   private void flushRecords(int count) {
     for (int version = 0; version < count; version++) {
       putRecords(store, range(0, 1), version, VALUE_BYTES);
@@ -303,18 +341,15 @@ class CompactionSpaceTest {
 
   /** Leaves one large run, which a compaction cannot copy within a few MiB. */
   private void fillStore() {
+    long initialCapacityBytes = capacityBytes.getAndSet(0);
     putRecords(store, range(0, RECORD_COUNT), 0, VALUE_BYTES);
     store.flush();
-    waitUntil(
-        "the oldest run is large",
-        () -> {
-          putRecords(store, range(0, 1), 0, VALUE_BYTES);
-          if (countRuns() < 8 && getTables(store).getLayout().getUpperBytes() > MIB) {
-            store.flush();
-          }
-          return getTables(store).getLayout().getUpperBytes() <= MIB
-              && measureTableBytes(directory) == getTables(store).getLayout().getSizeBytes();
-        });
+    Compaction merge = new Compaction(getFiles(store), SortedRun.LAST_LEVEL, MIB, 0);
+    assertThat(getTables(store).compactFiles(merge)).isTrue();
+    // A restart forgets the compaction that the full disk has planned.
+    storage.close();
+    capacityBytes.set(initialCapacityBytes);
+    openStorage();
   }
 
   /** {@code temporaryBytes} is what compactions may use beside the minimum of free space. */

@@ -4,10 +4,10 @@ import java.util.IntSummaryStatistics;
 import java.util.stream.IntStream;
 
 /**
- * Derives the rate limit of compaction from its backlog. Groups receive similar writes, so without
- * a limit they all compact at once and take half of a node's cores. With it, they queue: compaction
- * runs continuously at the rate that the writes require, the groups' cycles are staggered, and a
- * group that has waited merges more sorted runs in one pass.
+ * Derives the rate limit of compaction from the flushes and from its backlog. Groups receive
+ * similar writes, so without a limit they all compact at once and take half of a node's cores. With
+ * it, they queue: compaction runs continuously at the rate that the writes require, the groups'
+ * cycles are staggered, and a group that has waited merges more sorted runs in one pass.
  */
 public final class CompactionPacer {
   /** Counts reads and writes. About a tenth of a core. */
@@ -21,7 +21,23 @@ public final class CompactionPacer {
 
   private static final double RUNS_PER_DOUBLING = 4;
 
+  /** Bounds the rate on a disk without spare space. */
+  private static final double MIN_GARBAGE_RATIO = 1.0 / 16;
+
   private CompactionPacer() {}
+
+  /**
+   * Returns the rate that reclaims garbage as fast as flushes create it. With the mean ratio r of
+   * garbage to live records, a store of size 1 is compacted with the garbage 2r. That reads and
+   * writes 2 + 2r, or 1 + 1/r for each flushed byte. One smaller merge before it adds 2.
+   *
+   * @param spareRatio the free space for garbage, relative to the stores' size
+   */
+  public static long computeReclaimRate(double flushBytesPerSecond, double spareRatio) {
+    double garbageRatio =
+        Math.clamp(spareRatio, MIN_GARBAGE_RATIO, GarbagePolicy.MAX_GARBAGE_RATIO);
+    return (long) (flushBytesPerSecond * (3 + 1 / garbageRatio));
+  }
 
   /**
    * The backlog is the sum of the highest of {@code sortedRunCounts}, which determines the slowest

@@ -8,18 +8,40 @@ import org.jspecify.annotations.Nullable;
  * leveled compaction for random overwrites, and more disk space.
  */
 public final class MergePolicy {
-  private static final int TRIGGER_RUN_COUNT = 8;
+  public static final int TRIGGER_RUN_COUNT = 8;
+
+  /** The most runs that a store gathers while it awaits a full compaction. */
+  private static final int MAX_DEFERRED_RUN_COUNT = 20;
+
   private static final int MIN_MERGE_WIDTH = 4;
   private static final int SIZE_RATIO_PERCENT = 20;
-  private static final int MAX_SIZE_AMPLIFICATION_PERCENT = 40;
+  private static final double MIN_FULL_GARBAGE_RATIO = 0.5;
 
   private MergePolicy() {}
 
+  /** Under an even load, {@link GarbagePolicy} chooses a store before this is true. */
   public static boolean isFullCompactionDue(TableLayout layout) {
-    List<SortedRun> runs = layout.runs();
-    return runs.size() >= TRIGGER_RUN_COUNT
-        && layout.getUpperBytes() * 100
-            >= runs.getLast().getSizeBytes() * MAX_SIZE_AMPLIFICATION_PERCENT;
+    int runCount = layout.runs().size();
+    double garbageRatio = GarbagePolicy.computeGarbageRatio(layout);
+    return runCount >= TRIGGER_RUN_COUNT
+        && garbageRatio >= (runCount < MAX_DEFERRED_RUN_COUNT ? 1 : MIN_FULL_GARBAGE_RATIO);
+  }
+
+  /**
+   * Whether flushes of the recent size make a full compaction due before the store has too many
+   * runs. It would rewrite the output of any smaller merge.
+   */
+  public static boolean awaitsFullCompaction(TableLayout layout) {
+    int remainingRunCount = MAX_DEFERRED_RUN_COUNT - layout.runs().size();
+    double flushBytes =
+        layout.runs().stream()
+            .filter(run -> run.level() == 0)
+            .mapToLong(SortedRun::getSizeBytes)
+            .average()
+            .orElse(0);
+    return remainingRunCount > 0
+        && layout.getUpperBytes() + remainingRunCount * flushBytes
+            >= layout.getOldestBytes() * MIN_FULL_GARBAGE_RATIO;
   }
 
   /**

@@ -12,9 +12,13 @@ public record TableLayout(List<SortedRun> runs) {
     return runs.stream().mapToLong(SortedRun::getSizeBytes).sum();
   }
 
+  public long getOldestBytes() {
+    return runs.isEmpty() ? 0 : runs.getLast().getSizeBytes();
+  }
+
   /** Returns the size of the runs above the oldest, which bounds the overwritten data. */
   public long getUpperBytes() {
-    return runs.isEmpty() ? 0 : getSizeBytes() - runs.getLast().getSizeBytes();
+    return getSizeBytes() - getOldestBytes();
   }
 
   /** Assumes that each deletion, in the files or not, removes one record of average size. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,12 +34,14 @@ public final class TableMerger implements AutoCloseable {
   private final long maxFileBytes;
   private final Supplier<Path> outputPaths;
   private final Throttle throttle;
+  private final LongConsumer onOutputSizeChanged;
   private final List<RunCursor> cursors = new ArrayList<>();
   private final List<Path> createdPaths = new ArrayList<>();
   private final List<TableSummary> outputs = new ArrayList<>();
   private @Nullable TableBuilder output;
   private int outputPartition;
   private long admittedOutputBytes;
+  private long reportedOutputBytes;
   private byte[] previousKey = new byte[64];
 
   /** It is -1 before the first record. */
@@ -47,18 +50,21 @@ public final class TableMerger implements AutoCloseable {
   /**
    * @param isOldestRun whether no other file has an older version of a key in the inputs' range
    * @param outputPaths returns unused names
+   * @param onOutputSizeChanged gets each growth of the outputs, and its negative sum at the end
    */
   public TableMerger(
       boolean isOldestRun,
       boolean compressesBlocks,
       long maxFileBytes,
       Supplier<Path> outputPaths,
-      Throttle throttle) {
+      Throttle throttle,
+      LongConsumer onOutputSizeChanged) {
     this.isOldestRun = isOldestRun;
     this.compressesBlocks = compressesBlocks;
     this.maxFileBytes = maxFileBytes;
     this.outputPaths = outputPaths;
     this.throttle = throttle;
+    this.onOutputSizeChanged = onOutputSizeChanged;
   }
 
   /**
@@ -173,12 +179,17 @@ public final class TableMerger implements AutoCloseable {
   }
 
   private void admitOutput(TableBuilder table) throws IOException {
-    throttle.admitBytes(table.getSizeBytes() - admittedOutputBytes);
-    admittedOutputBytes = table.getSizeBytes();
+    long byteCount = table.getSizeBytes() - admittedOutputBytes;
+    admittedOutputBytes += byteCount;
+    reportedOutputBytes += byteCount;
+    onOutputSizeChanged.accept(byteCount);
+    throttle.admitBytes(byteCount);
   }
 
   /** Deletes the outputs that have not been renamed. The next start deletes those that remain. */
   public void deleteOutputs() {
+    onOutputSizeChanged.accept(-reportedOutputBytes);
+    reportedOutputBytes = 0;
     try (var _ = output) {
       output = null;
       for (Path path : createdPaths) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompactionPacerTest {
   @Test
@@ -21,6 +23,14 @@ class CompactionPacerTest {
   @Test
   void exceedsWhatACoreCanCompactBeforeOneBusyGroupStopsFlushes() {
     assertThat(computeRate(44, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)).isGreaterThan(1L << 30);
+  }
+
+  /** A store of 1,000 bytes is read with twice the mean garbage, and written without it. */
+  @ParameterizedTest
+  @CsvSource({"10, 666", "0.2, 400", "0.1, 200"})
+  void reclaimsGarbageAtLeastAsFastAsFlushesCreateIt(double spareRatio, long garbageBytes) {
+    assertThat(CompactionPacer.computeReclaimRate(garbageBytes, spareRatio))
+        .isBetween(2_000 + garbageBytes, 2 * (2_000 + garbageBytes));
   }
 
   private static long computeRate(int... sortedRunCounts) {
