@@ -137,6 +137,7 @@ public final class DataDirectory implements AutoCloseable {
   public synchronized void raiseVersion(int featureLevel) {
     FileStore files = new DiskFileStore(root.resolve(DiskOpener.DISK));
     DiskIdentity.read(files).raiseVersion(files, featureLevel);
+    disk.log().raiseVersion(featureLevel);
     disk.state().raiseVersion(featureLevel);
   }
 

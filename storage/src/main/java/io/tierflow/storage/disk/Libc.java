@@ -43,7 +43,7 @@ public final class Libc {
   private static final long SYS_CACHESTAT = 451;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
-  private interface Call {
+  interface Call {
     long invoke() throws Throwable;
   }
 
@@ -115,11 +115,11 @@ public final class Libc {
     call(() -> (int) FREE.invokeExact(memory.address()));
   }
 
-  private static long call(Call call) {
+  static long call(Call call) {
     try {
       return call.invoke();
     } catch (Throwable e) {
-      throw new IllegalStateException("A call to the C library has failed", e);
+      throw new IllegalStateException("A call to a native function has failed", e);
     }
   }
 

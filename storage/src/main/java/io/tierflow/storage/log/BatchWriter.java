@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends batches to the last segment, with one write and one fsync each. Confined to the writer.
@@ -32,6 +33,8 @@ final class BatchWriter {
 
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
 
+  private @Nullable EntryCompressor compressor;
+
   /** After a failed fsync the file's contents are unknown, and a later fsync proves nothing. */
   private boolean failed;
 
@@ -50,6 +53,12 @@ final class BatchWriter {
   void closeFile() {
     batchFile.close();
     syncMark.closeFile();
+  }
+
+  void enableCompression() {
+    if (compressor == null) {
+      compressor = new EntryCompressor();
+    }
   }
 
   void setSyncMarkEnabled(boolean isEnabled) {
@@ -78,7 +87,7 @@ final class BatchWriter {
     if (bodyBytes > 0) {
       writeBatch(rest, bodyBytes);
     } else {
-      index.applyRecords(rest, 0);
+      index.applyRecords(rest, new long[rest.size()]);
     }
     failed = false;
   }
@@ -98,9 +107,42 @@ final class BatchWriter {
     }
   }
 
-  private void writeBatch(List<LogRecord> records, int bodyBytes) {
+  /** Returns the batch up to its last record, and fills {@code positions}. */
+  private ByteBuffer encodeBody(
+      Segment segment, List<LogRecord> records, int plainBytes, long[] positions) {
+    // A single block cannot shrink, and the largest records leave no room for a dictionary.
+    boolean isCompressible =
+        segment.getBatchBytes(plainBytes) > segment.header.blockBytes()
+            && plainBytes <= MAX_BATCH_BODY_BYTES;
+    EntryCompressor batchCompressor = isCompressible ? compressor : null;
+    LogRecord dictionary = batchCompressor == null ? null : batchCompressor.startBatch(segment);
+    int maxBytes = plainBytes + (dictionary == null ? 0 : dictionary.getSizeBytes());
+    ByteBuffer buffer =
+        getBuffer(segment.getBatchBytes(maxBytes)).position(LogFormat.BATCH_HEADER_BYTES);
+    if (dictionary != null) {
+      LogFormat.encodeRecord(buffer, dictionary);
+    }
+    for (int i = 0; i < records.size(); i++) {
+      positions[i] = segment.toPosition(segment.endOffset + buffer.position());
+      if (records.get(i).type() == RecordType.FLUSHED_INDEX) {
+        continue;
+      }
+      if (batchCompressor == null) {
+        LogFormat.encodeRecord(buffer, records.get(i));
+      } else {
+        batchCompressor.encodeRecord(buffer, records.get(i));
+      }
+    }
+    segment.savedBytes += LogFormat.BATCH_HEADER_BYTES + maxBytes - buffer.position();
+    return buffer;
+  }
+
+  private void writeBatch(List<LogRecord> records, int plainBytes) {
     Segment segment = index.getLastSegment();
     long offset = segment.endOffset;
+    long[] positions = new long[records.size()];
+    ByteBuffer buffer = encodeBody(segment, records, plainBytes, positions);
+    int bodyBytes = buffer.position() - LogFormat.BATCH_HEADER_BYTES;
     int batchBytes = segment.getBatchBytes(bodyBytes);
     if (offset + batchBytes > Segment.MAX_OFFSET) {
       throw new IllegalStateException(
@@ -114,12 +156,6 @@ final class BatchWriter {
     Segment successor =
         nearlyFull || segment.getSequence() <= sealedSequence ? pool.takeNextSegment() : null;
 
-    ByteBuffer buffer = getBuffer(batchBytes).position(LogFormat.BATCH_HEADER_BYTES);
-    for (LogRecord record : records) {
-      if (record.type() != RecordType.FLUSHED_INDEX) {
-        LogFormat.encodeRecord(buffer, record);
-      }
-    }
     int start = buffer.arrayOffset();
     Arrays.fill(buffer.array(), start + buffer.position(), start + batchBytes, (byte) 0);
     int checksum = LogFormat.computeChecksum(buffer.flip(), LogFormat.BATCH_HEADER_BYTES);
@@ -134,7 +170,7 @@ final class BatchWriter {
     syncListener.accept(System.nanoTime() - startNanos);
 
     segment.endOffset = offset + batchBytes;
-    index.applyRecords(records, segment.toPosition(offset + LogFormat.BATCH_HEADER_BYTES));
+    index.applyRecords(records, positions);
     if (successor != null) {
       index.addSegment(successor);
       batchFile.close();

@@ -42,7 +42,7 @@ final class DurableGroup {
         sizes.clear();
       }
       case FLUSHED_INDEX -> state.advanceFlushedIndex(record.index());
-      case DELETE, FIRST_SEGMENT ->
+      case DELETE, FIRST_SEGMENT, DICTIONARY ->
           throw new IllegalArgumentException("Unexpected record type " + record.type());
     }
   }

@@ -109,18 +109,18 @@ final class LogCompactor {
   /** Returns the oldest segments, without which the log would be within {@code limitBytes}. */
   private List<Segment> findExcessSegments(long limitBytes) {
     List<Segment> segments = index.getSegments();
-    long remainingBytes = sumWrittenBytes(segments);
+    long remainingBytes = sumPlainBytes(segments);
     int excessCount = 0;
     while (excessCount < segments.size() - 1
         && (remainingBytes > limitBytes
             || segments.get(excessCount).getSequence() <= damagedSequence)) {
-      remainingBytes -= segments.get(excessCount++).endOffset;
+      remainingBytes -= segments.get(excessCount++).getPlainBytes();
     }
     return segments.subList(0, excessCount);
   }
 
-  private static long sumWrittenBytes(List<Segment> segments) {
-    return segments.stream().mapToLong(segment -> segment.endOffset).sum();
+  private static long sumPlainBytes(List<Segment> segments) {
+    return segments.stream().mapToLong(Segment::getPlainBytes).sum();
   }
 
   /**
@@ -144,7 +144,7 @@ final class LogCompactor {
       unflushedBytes += groupBytes;
     }
     if (excess.getFirst().getSequence() > damagedSequence
-        && sumWrittenBytes(excess) > Math.max(retentionBytes / 2, 2 * unflushedBytes)) {
+        && sumPlainBytes(excess) > Math.max(retentionBytes / 2, 2 * unflushedBytes)) {
       readBlockingEntries(blockingGroupId, excess.getFirst());
     }
   }

@@ -7,8 +7,10 @@ import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.Lz4;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,14 @@ final class LogFormat {
   static final int RECORD_HEADER_BYTES = 30;
   static final int MAX_RECORD_BYTES = RECORD_HEADER_BYTES + Limits.MAX_ENVELOPE_BYTES;
 
+  /** A compressed payload starts with its dictionary's offset and the record's plain size. */
+  static final int COMPRESSION_HEADER_BYTES = 8;
+
+  /** Is added to the type of a record with a compressed payload. */
+  private static final int COMPRESSED_FLAG = 0x80;
+
+  private static final int SIZE_OFFSET = 4;
+  private static final int TYPE_OFFSET = 8;
   private static final int FORMAT_VERSION = 1;
   private static final int CHECKSUM_BYTES = 4;
   private static final RecordType[] RECORD_TYPES = RecordType.values();
@@ -35,7 +45,13 @@ final class LogFormat {
   /** {@code sealed} marks the last batch of a segment whose successor exists. */
   record BatchHeader(int bodyBytes, int bodyChecksum, boolean sealed) {}
 
-  /** A decoded record, whose payload is a view of the buffer that it was read from. */
+  /**
+   * A decoded record, whose payload is a view of the buffer that it was read from.
+   *
+   * @param sizeBytes its size before any compression
+   * @param storedBytes its size in the segment
+   * @param dictionaryOffset 0 unless {@code payload} has LZ4 sequences
+   */
   record RecordView(
       RecordType type,
       boolean configuration,
@@ -43,16 +59,31 @@ final class LogFormat {
       long index,
       long term,
       int sizeBytes,
+      int storedBytes,
+      long dictionaryOffset,
       ByteBuffer payload) {
     private static final ByteBuffer NO_PAYLOAD = ByteBuffer.allocate(0);
 
     /** Returns a copy that outlasts the buffer. It has the payload only if a recovery parses it. */
     RecordView copyForRecovery() {
-      ByteBuffer copy =
+      return withPayload(
           configuration || type == RecordType.HARD_STATE
               ? ByteBuffer.allocate(payload.remaining()).put(payload.duplicate()).flip()
-              : NO_PAYLOAD;
-      return new RecordView(type, configuration, groupId, index, term, sizeBytes, copy);
+              : NO_PAYLOAD);
+    }
+
+    RecordView decompressPayload(MemorySegment dictionary) {
+      ByteBuffer plain = ByteBuffer.allocate(sizeBytes - RECORD_HEADER_BYTES);
+      if (!Lz4.decompressBytes(
+          MemorySegment.ofBuffer(payload), MemorySegment.ofBuffer(plain), dictionary)) {
+        throw new DamagedDiskException("A log record of group " + groupId + " is malformed");
+      }
+      return withPayload(plain);
+    }
+
+    private RecordView withPayload(ByteBuffer plain) {
+      return new RecordView(
+          type, configuration, groupId, index, term, sizeBytes, storedBytes, 0, plain);
     }
 
     <T> T parsePayload(Parser<T> parser) {
@@ -136,27 +167,70 @@ final class LogFormat {
     target.position(target.position() + sizeBytes);
   }
 
+  /**
+   * Replaces the payload of the record at the position of {@code target} by the shorter {@code
+   * sequences}, and advances to its new end.
+   */
+  static void replacePayload(ByteBuffer target, long dictionaryOffset, ByteBuffer sequences) {
+    int storedBytes = RECORD_HEADER_BYTES + COMPRESSION_HEADER_BYTES + sequences.remaining();
+    ByteBuffer buffer = target.slice(target.position(), storedBytes).position(RECORD_HEADER_BYTES);
+    buffer.putInt((int) dictionaryOffset).putInt(buffer.getInt(SIZE_OFFSET)).put(sequences);
+    buffer.putInt(SIZE_OFFSET, storedBytes);
+    buffer.put(TYPE_OFFSET, (byte) (buffer.get(TYPE_OFFSET) | COMPRESSED_FLAG));
+    storeChecksum(buffer.flip());
+    target.position(target.position() + storedBytes);
+  }
+
+  /** Returns the record at the start of {@code buffer}, or null if it is corrupt or incomplete. */
+  static @Nullable RecordView verifyRecord(ByteBuffer buffer) {
+    int storedBytes = readStoredSize(buffer);
+    return storedBytes >= RECORD_HEADER_BYTES
+            && storedBytes <= buffer.remaining()
+            && hasValidChecksum(buffer.limit(storedBytes))
+        ? decodeRecord(buffer)
+        : null;
+  }
+
+  private static int readStoredSize(ByteBuffer source) {
+    return source.remaining() < RECORD_HEADER_BYTES
+        ? 0
+        : source.getInt(source.position() + SIZE_OFFSET);
+  }
+
   /** Consumes one record of {@code source}. The caller has verified a checksum that covers it. */
   static RecordView decodeRecord(ByteBuffer source) {
-    int start = source.position();
-    int sizeBytes =
-        source.remaining() < RECORD_HEADER_BYTES ? 0 : source.getInt(start + CHECKSUM_BYTES);
-    if (sizeBytes < RECORD_HEADER_BYTES || sizeBytes > source.remaining()) {
-      throw new DamagedDiskException("A log record has the invalid size " + sizeBytes);
+    int storedBytes = readStoredSize(source);
+    if (storedBytes < RECORD_HEADER_BYTES || storedBytes > source.remaining()) {
+      throw new DamagedDiskException("A log record has the invalid size " + storedBytes);
     }
-    ByteBuffer payload = source.slice(start + RECORD_HEADER_BYTES, sizeBytes - RECORD_HEADER_BYTES);
-    source.position(start + CHECKSUM_BYTES + Integer.BYTES);
-    RecordView record =
-        new RecordView(
-            decodeType(source.get()),
-            source.get() != 0,
-            source.getInt(),
-            source.getLong(),
-            source.getLong(),
-            sizeBytes,
-            payload);
-    source.position(start + sizeBytes);
-    return record;
+    ByteBuffer record = source.slice(source.position(), storedBytes).position(TYPE_OFFSET);
+    source.position(source.position() + storedBytes);
+    byte code = record.get();
+    RecordType type = decodeType((byte) (code & ~COMPRESSED_FLAG));
+    boolean configuration = record.get() != 0;
+    int groupId = record.getInt();
+    long index = record.getLong();
+    long term = record.getLong();
+    long dictionaryOffset = 0;
+    int sizeBytes = storedBytes;
+    if ((code & COMPRESSED_FLAG) != 0) {
+      boolean hasHeader = record.remaining() >= COMPRESSION_HEADER_BYTES;
+      dictionaryOffset = hasHeader ? Integer.toUnsignedLong(record.getInt()) : 0;
+      sizeBytes = hasHeader ? record.getInt() : 0;
+    }
+    if (sizeBytes < storedBytes || sizeBytes > MAX_RECORD_BYTES) {
+      throw new DamagedDiskException("A log record has the invalid plain size " + sizeBytes);
+    }
+    return new RecordView(
+        type,
+        configuration,
+        groupId,
+        index,
+        term,
+        sizeBytes,
+        storedBytes,
+        dictionaryOffset,
+        record.slice());
   }
 
   private static RecordType decodeType(byte code) {

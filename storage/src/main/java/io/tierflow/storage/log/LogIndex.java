@@ -40,19 +40,18 @@ final class LogIndex {
     segments.put(segment.getSequence(), segment);
   }
 
-  /** Applies a synced batch whose first record is at {@code firstPosition}. */
-  synchronized void applyRecords(List<LogRecord> records, long firstPosition) {
-    long position = firstPosition;
-    for (LogRecord record : records) {
+  /** Applies a synced batch whose records are at {@code positions}. */
+  synchronized void applyRecords(List<LogRecord> records, long[] positions) {
+    for (int index = 0; index < records.size(); index++) {
+      LogRecord record = records.get(index);
       switch (record.type()) {
         case DELETE -> groups.remove(record.groupId());
         case FIRST_SEGMENT -> segments.headMap(record.index()).clear();
         default ->
             groups
                 .computeIfAbsent(record.groupId(), _ -> new DurableGroup())
-                .applyRecord(record, position);
+                .applyRecord(record, positions[index]);
       }
-      position += record.getSizeBytes();
     }
   }
 

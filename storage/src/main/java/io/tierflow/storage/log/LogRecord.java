@@ -19,7 +19,7 @@ record LogRecord(RecordType type, int groupId, long index, long term, MessageLit
     return new LogRecord(type, groupId, index, term, Empty.getDefaultInstance());
   }
 
-  /** Returns the size on disk. */
+  /** Returns the size on disk, before any compression. */
   int getSizeBytes() {
     return type == RecordType.FLUSHED_INDEX
         ? 0

@@ -108,7 +108,9 @@ final class LogRecovery {
     Segment segment = segments.get(segmentIndex);
     Contents contents = takeContents();
     for (int index = 0; index < contents.records().size(); index++) {
-      applyRecord(contents.records().get(index), contents.positions().getLong(index));
+      RecordView record = contents.records().get(index);
+      segment.savedBytes += record.sizeBytes() - record.storedBytes();
+      applyRecord(record, contents.positions().getLong(index));
     }
     segment.endOffset = contents.endOffset();
     if (contents.ending() == Ending.CORRUPT) {
@@ -131,6 +133,7 @@ final class LogRecovery {
       throw new DamagedDiskException("A log record has the invalid index " + record.index());
     }
     switch (record.type()) {
+      case DICTIONARY -> {}
       case DELETE -> groups.remove(record.groupId());
       case FIRST_SEGMENT -> firstRequiredSequence = Math.max(firstRequiredSequence, record.index());
       default ->

@@ -42,14 +42,19 @@ final class LogRetention {
     return extended && (previous == null || previous < retainedIndex);
   }
 
-  /** Call on the writer. Returns the size above which the oldest segment must be deleted. */
+  /**
+   * Call on the writer. Returns the size before compression above which the oldest segment must be
+   * deleted.
+   */
   long computeLimitBytes() {
     long firstRetainedSequence = findFirstRetainedSequence();
     long logBytes = 0;
+    long plainBytes = 0;
     long retainedBytes = 0;
     for (Segment segment : index.getSegments()) {
       logBytes += segment.endOffset;
-      retainedBytes += segment.getSequence() >= firstRetainedSequence ? segment.endOffset : 0;
+      plainBytes += segment.getPlainBytes();
+      retainedBytes += segment.getSequence() >= firstRetainedSequence ? segment.getPlainBytes() : 0;
     }
     extended = retainedBytes > settings.retentionBytes();
     // No reservation can evict the log, so it takes at most half of the disk's spare space.
@@ -57,9 +62,10 @@ final class LogRetention {
         Math.max(2L * settings.segmentBytes(), (logBytes + availableBytes.getAsLong()) / 2);
     long limitBytes =
         Math.min(
-            diskLimitBytes,
-            Math.clamp(retainedBytes, settings.retentionBytes(), settings.maxBytes()));
-    return countEntries() > maxEntryCount ? Math.min(limitBytes, logBytes - 1) : limitBytes;
+            (long)
+                (Math.min(diskLimitBytes, settings.maxBytes()) * ((double) plainBytes / logBytes)),
+            Math.max(retainedBytes, settings.retentionBytes()));
+    return countEntries() > maxEntryCount ? Math.min(limitBytes, plainBytes - 1) : limitBytes;
   }
 
   private long findFirstRetainedSequence() {

@@ -14,6 +14,8 @@ enum RecordType {
   DELETE(6),
   /** The index is the sequence of the oldest segment that the log still requires. */
   FIRST_SEGMENT(7),
+  /** The bytes to which later entries of its segment refer. The index is its own position. */
+  DICTIONARY(8),
   /**
    * Never written. It takes the same queue as the other operations, so that the flushed index
    * cannot overtake an append that replaces entries below it.

@@ -17,6 +17,9 @@ final class Segment {
   /** The offset of the next batch. Only the writer changes it. */
   volatile long endOffset;
 
+  /** What the compression of its entries has saved. Confined to the writer. */
+  long savedBytes;
+
   Segment(SegmentHeader header, FileStore.File file) {
     this.header = header;
     this.file = file;
@@ -25,6 +28,11 @@ final class Segment {
 
   long getSequence() {
     return header.sequence();
+  }
+
+  /** Returns the size without compression, which determines how long a replay takes. */
+  long getPlainBytes() {
+    return endOffset + savedBytes;
   }
 
   long toPosition(long offset) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteAheadLog implements LogStorage, AutoCloseable {
   public static final String PROCESS_ID_FILE_NAME = ProcessIdFile.FILE_NAME;
+  private static final int COMPRESSION_LEVEL = 5;
 
   private final long diskId;
   private final FreshnessToken token;
@@ -92,6 +93,13 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   /** Thread-safe. While it is set, a recovery can tell damage at the end from a torn write. */
   public void setHasSoleReplica(boolean hasSoleReplica) {
     writer.execute(() -> batchWriter.setSyncMarkEnabled(hasSoleReplica));
+  }
+
+  /** Thread-safe. Call once the directory has this version, which the previous release refuses. */
+  public void raiseVersion(int featureLevel) {
+    if (featureLevel >= COMPRESSION_LEVEL) {
+      writer.execute(batchWriter::enableCompression);
+    }
   }
 
   /** Thread-safe. Applies the retention after the free space has fallen without any write. */

@@ -17,17 +17,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random operations of two sessions, with crashes at any file operation, against a model. */
 class LogCrashTest {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 200);
   private static final int GROUPS_PER_SESSION = 3;
 
-  @Test
-  void recoversPrefixThatIncludesEverySyncedOperation() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void recoversPrefixThatIncludesEverySyncedOperation(int featureLevel) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        Run run = new Run(seed);
+        Run run = new Run(seed, featureLevel);
         for (int round = 0; round < 12; round++) {
           run.runOperations();
           run.crashAndRestart();
@@ -41,7 +44,7 @@ class LogCrashTest {
 
   @Test
   void modelRejectsRolledBackDisk() {
-    Run run = new Run(1);
+    Run run = new Run(1, 4);
     SimulatedFileStore backup = run.fixture.files.createCopy();
     for (int round = 0; round < 5; round++) {
       run.runOperations();
@@ -58,8 +61,8 @@ class LogCrashTest {
     final SplittableRandom random;
     final List<SessionDriver> drivers = new ArrayList<>();
 
-    Run(long seed) {
-      fixture = new LogFixture(seed);
+    Run(long seed, int featureLevel) {
+      fixture = new LogFixture(seed, LogFixture.SETTINGS, featureLevel);
       random = fixture.scheduler.getRandom();
       drivers.add(new SessionDriver(fixture, 0));
       drivers.add(new SessionDriver(fixture, GROUPS_PER_SESSION));

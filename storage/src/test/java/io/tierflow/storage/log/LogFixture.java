@@ -1,5 +1,7 @@
 package io.tierflow.storage.log;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
@@ -17,11 +19,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A log with small segments on a simulated disk. */
 final class LogFixture {
   static final long DISK_ID = 77;
   static final LogSettings SETTINGS = new LogSettings(4096, 16_384, 64);
+  private static final byte[] COMMON_TEXT =
+      IntStream.range(0, 60).boxed().toList().toString().getBytes(US_ASCII);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   final Scheduler scheduler;
@@ -32,6 +37,7 @@ final class LogFixture {
   LogStorage.Session session;
 
   private final LogSettings settings;
+  private final int featureLevel;
   private final SplittableRandom tokenRandom;
 
   LogFixture(long seed) {
@@ -39,6 +45,12 @@ final class LogFixture {
   }
 
   LogFixture(long seed, LogSettings settings) {
+    this(seed, settings, 4);
+  }
+
+  /** From level 5, the entries are compressible. */
+  LogFixture(long seed, LogSettings settings, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.settings = settings;
     tokenRandom = new SplittableRandom(seed);
     scheduler = new Scheduler(seed);
@@ -62,6 +74,7 @@ final class LogFixture {
             process.createConcurrentExecutor(),
             backgroundPoolFactory.apply(process),
             new FreshnessToken(tokenMemory, 1, tokenRandom));
+    log.raiseVersion(featureLevel);
     session = log.openSession(process.createEventLoop());
   }
 
@@ -72,6 +85,11 @@ final class LogFixture {
   LogEntry createEntry(long index, long term, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     scheduler.getRandom().nextBytes(payload);
+    if (featureLevel >= 5) {
+      // Only the dictionary has an earlier copy of this text.
+      int textBytes = Math.min(COMMON_TEXT.length, payloadBytes / 2);
+      System.arraycopy(COMMON_TEXT, 0, payload, 0, textBytes);
+    }
     return LogEntry.newBuilder()
         .setIndex(index)
         .setTerm(term)

@@ -1,25 +1,16 @@
 package io.tierflow.storage.state.table;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import io.tierflow.storage.disk.Lz4;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDB;
 
 /**
- * Compresses data blocks as RocksDB does, with the LZ4 functions of its library. A compressed block
- * is its original size as a varint, followed by LZ4 sequences. An instance compresses, on one
- * thread at a time. See journal/block-compression.md.
+ * Compresses data blocks as RocksDB does. A compressed block is its original size as a varint,
+ * followed by LZ4 sequences. An instance compresses, on one thread at a time. See
+ * journal/block-compression.md.
  */
 final class BlockCompression {
-  private static final MethodHandle COMPRESS = findFunction("LZ4_compress_default");
-  private static final MethodHandle DECOMPRESS = findFunction("LZ4_decompress_safe");
   private static final int MAX_HEADER_BYTES = 5;
 
   private byte[] output = {};
@@ -35,8 +26,7 @@ final class BlockCompression {
     }
     int headerBytes = TableFormat.writeVarint(output, 0, block.remaining());
     int sequenceBytes =
-        callFunction(
-            COMPRESS,
+        Lz4.compressBytes(
             MemorySegment.ofBuffer(block),
             MemorySegment.ofArray(output).asSlice(headerBytes, maxBytes - headerBytes));
     return sequenceBytes > 0 ? ByteBuffer.wrap(output, 0, headerBytes + sequenceBytes) : null;
@@ -51,32 +41,9 @@ final class BlockCompression {
   static boolean decompressBlock(byte[] array, int start, int sizeBytes, byte[] target) {
     int originalBytes = readOriginalSize(array, start);
     int sequencesStart = TableFormat.skipVarint(ByteBuffer.wrap(array), start);
-    return originalBytes
-        == callFunction(
-            DECOMPRESS,
-            MemorySegment.ofArray(array)
-                .asSlice(sequencesStart, start + sizeBytes - sequencesStart),
-            MemorySegment.ofArray(target).asSlice(0, originalBytes));
-  }
-
-  /** Neither function accesses memory outside of {@code source} and {@code target}. */
-  private static int callFunction(
-      MethodHandle function, MemorySegment source, MemorySegment target) {
-    try {
-      return (int)
-          function.invokeExact(source, target, (int) source.byteSize(), (int) target.byteSize());
-    } catch (Throwable e) {
-      throw new IllegalStateException("A call to LZ4 has failed", e);
-    }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle findFunction(String name) {
-    RocksDB.loadLibrary();
-    return Linker.nativeLinker()
-        .downcallHandle(
-            SymbolLookup.loaderLookup().findOrThrow(name),
-            FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT),
-            Linker.Option.critical(true));
+    return Lz4.decompressBytes(
+        MemorySegment.ofArray(array).asSlice(sequencesStart, start + sizeBytes - sequencesStart),
+        MemorySegment.ofArray(target).asSlice(0, originalBytes),
+        MemorySegment.NULL);
   }
 }
