@@ -93,7 +93,11 @@ final class TableReader implements AutoCloseable {
     if (blockIndex == index.entryCount) {
       return createMiss(deletionSequence);
     }
-    Handle handle = index.readHandle(blockIndex);
+    return searchStoredBlock(index.readHandle(blockIndex), key, deletionSequence, mayBlock);
+  }
+
+  private Lookup searchStoredBlock(
+      Handle handle, byte[] key, long deletionSequence, boolean mayBlock) {
     boolean isLarge = handle.getStoredBytes() > BUFFER_BYTES;
     if (isLarge && !mayBlock) {
       return Lookup.UNDECIDED;
