@@ -1,6 +1,5 @@
 package io.tierflow.history.index;
 
-import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.RESOLVED_TIME;
 import static io.tierflow.history.store.Column.USED_BYTES;
 import static io.tierflow.history.store.Column.WRITER_EPOCH;
@@ -34,27 +33,33 @@ public final class IndexSink implements EventSink {
   private final Gaps gaps;
   private final SlotPositions positions = new SlotPositions();
   private final RowChecksums checksums = new RowChecksums();
+  private final SearchIndexes searchIndexes;
   private long writerEpoch;
-  private boolean mayLackSearchIndexes;
 
   private Cursor committedCursor = Cursor.getDefaultInstance();
 
-  private IndexSink(Database database, RetentionLimits limits) throws SQLException {
+  private IndexSink(Database database, RetentionLimits limits, IndexHost host) throws SQLException {
     this.database = database;
     this.session = new Session(database.openWriter());
     this.limits = limits;
     this.tables = new Tables(session);
     this.gaps = new Gaps(tables);
-    this.mayLackSearchIndexes = database.defersSearchIndexes();
+    this.searchIndexes = new SearchIndexes(database, session, host);
+  }
+
+  /** For a writer that does not know whether searches are refused. */
+  public static IndexSink openSink(Database database, RetentionLimits limits) throws IOException {
+    return openSink(database, limits, (_, _) -> true);
   }
 
   /**
    * Creates the tables in an empty database. An earlier writer of the database fails at its next
    * write. Fails while the index is full.
    */
-  public static IndexSink openSink(Database database, RetentionLimits limits) throws IOException {
+  public static IndexSink openSink(Database database, RetentionLimits limits, IndexHost host)
+      throws IOException {
     try {
-      IndexSink sink = new IndexSink(database, limits);
+      IndexSink sink = new IndexSink(database, limits, host);
       try {
         sink.acquireDatabase();
         sink.applyRetention();
@@ -90,6 +95,7 @@ public final class IndexSink implements EventSink {
     writerEpoch = tables.getStatus().getNumber(WRITER_EPOCH);
     tables.recountAfterOlderWriter(writerEpoch);
     positions.loadPositions(session);
+    searchIndexes.loadState();
     commitTransaction();
   }
 
@@ -103,8 +109,11 @@ public final class IndexSink implements EventSink {
   public void stageResponses(List<ReadResponse> responses) throws IOException {
     try {
       beginTransaction();
+      long startCount = tables.getRows().getIndexedChangeCount();
       applyResponses(responses);
       tables.flushChanges();
+      searchIndexes.onBatchStaged(
+          tables.getStatus(), tables.getRows().getIndexedChangeCount() - startCount);
     } catch (SQLException e) {
       throw wrapFailure(e);
     }
@@ -120,16 +129,12 @@ public final class IndexSink implements EventSink {
     try {
       beginTransaction();
       applyResponses(responses);
+      // A read after the commit would hold a snapshot, and so the log, until the next write.
       Row status = tables.getStatus();
-      boolean isLoaded =
-          status.getNumber(IS_RESYNCHRONIZING) == 0 && status.getValue(RESOLVED_TIME) != null;
       checksums.scrubRows(session);
       commitTransaction();
       applyRetention();
-      if (isLoaded && mayLackSearchIndexes) {
-        Schema.createSearchIndexes(database, session);
-        mayLackSearchIndexes = false;
-      }
+      searchIndexes.onCommitted(status);
     } catch (SQLException e) {
       throw wrapFailure(e);
     }

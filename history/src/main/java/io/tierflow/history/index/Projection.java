@@ -50,6 +50,7 @@ import static io.tierflow.history.store.Column.VERSION;
 import static io.tierflow.history.store.Column.VERSION_TAG;
 import static io.tierflow.history.store.Column.WORKER;
 
+import io.tierflow.history.index.TokenMerger.MergedEvent;
 import io.tierflow.history.store.Row;
 import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.RowCache.RowId;
@@ -89,9 +90,9 @@ final class Projection {
   }
 
   void applyEvents(List<Event> batch) throws SQLException {
-    List<Event> events = TokenMerger.mergeTokens(batch);
+    List<MergedEvent> events = TokenMerger.mergeTokens(batch);
     List<@Nullable Target> targets = new ArrayList<>();
-    events.forEach(event -> targets.add(findTarget(event)));
+    events.forEach(merged -> targets.add(findTarget(merged.event())));
     prefetchRows(events, targets);
     for (int index = 0; index < events.size(); index++) {
       applyEvent(events.get(index), targets.get(index));
@@ -119,12 +120,12 @@ final class Projection {
     return new Target(table, new RowId(event.getInstanceKey(), key));
   }
 
-  private void prefetchRows(List<Event> events, List<@Nullable Target> targets)
+  private void prefetchRows(List<MergedEvent> events, List<@Nullable Target> targets)
       throws SQLException {
     Set<Long> instanceKeys = new HashSet<>();
     Map<Table, Set<RowId>> idsByTable = new EnumMap<>(Table.class);
     for (int index = 0; index < events.size(); index++) {
-      long instanceKey = events.get(index).getInstanceKey();
+      long instanceKey = events.get(index).event().getInstanceKey();
       Target target = targets.get(index);
       instanceKeys.add(instanceKey);
       if (target != null) {
@@ -138,7 +139,8 @@ final class Projection {
     }
   }
 
-  private void applyEvent(Event event, @Nullable Target target) throws SQLException {
+  private void applyEvent(MergedEvent merged, @Nullable Target target) throws SQLException {
+    Event event = merged.event();
     Row instance = tables.findInstance(event.getInstanceKey());
     if (event.hasInstance()) {
       applyInstance(event, instance);
@@ -151,7 +153,7 @@ final class Projection {
       return;
     }
     if (event.hasTokens()) {
-      applyTokens(event, instance);
+      applyTokens(merged.tokenDeltas(), instance);
     } else if (target != null) {
       Row row = rows.getOrCreateRow(target.table(), target.id());
       // A snapshot, which another consumer may have caused, has less detail than the events had.
@@ -228,9 +230,9 @@ final class Projection {
     }
   }
 
-  private void applyTokens(Event event, Row instance) throws SQLException {
+  private void applyTokens(Map<String, Integer> deltas, Row instance) throws SQLException {
     if (instance.getValue(END_TIME) == null) {
-      tables.getTokenSets().addTokens(instance, event.getTokens().getDeltasMap());
+      tables.getTokenSets().addTokens(instance, deltas);
     }
   }
 

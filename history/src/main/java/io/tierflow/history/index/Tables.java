@@ -26,7 +26,9 @@ import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Level;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +48,13 @@ final class Tables {
     void changeChunk(List<Row> chunk) throws SQLException;
   }
 
+  private record InstanceGroup(long definitionKey, String state, long level, long incidentCount) {}
+
   private final Session session;
   private final RowCache rows;
   private final TokenSets tokenSets;
 
+  private final Map<InstanceGroup, Long> instanceDeltaByGroup = new HashMap<>();
   private long unflushedBytes;
 
   Tables(Session session) {
@@ -85,6 +90,8 @@ final class Tables {
     for (Table table : Table.values()) {
       if (table == Table.TOKEN_SET) {
         tokenSets.applyCounts();
+      } else if (table == Table.INSTANCE_TOTAL) {
+        applyInstanceCounts();
       } else if (table == Table.STATUS) {
         getStatus().addNumber(USED_BYTES, unflushedBytes);
         unflushedBytes = 0;
@@ -275,15 +282,26 @@ final class Tables {
 
   private void countInstance(Row instance, int sign) throws SQLException {
     tokenSets.countInstance(instance, sign);
-    String state = instance.getText(STATE);
-    long level = instance.getNumber(LEVEL);
-    long incidentCount = Math.min(instance.getNumber(INCIDENT_COUNT), 1);
-    long groupHash = StoredText.hashText(state + " " + level + " " + incidentCount);
-    rows.getOrCreateRow(
-            Table.INSTANCE_TOTAL, new RowId(instance.getNumber(DEFINITION_KEY), groupHash))
-        .setText(STATE, state)
-        .setNumber(LEVEL, level)
-        .setNumber(INCIDENT_COUNT, incidentCount)
-        .addNumber(INSTANCE_COUNT, sign);
+    InstanceGroup group =
+        new InstanceGroup(
+            instance.getNumber(DEFINITION_KEY),
+            instance.getText(STATE),
+            instance.getNumber(LEVEL),
+            Math.min(instance.getNumber(INCIDENT_COUNT), 1));
+    instanceDeltaByGroup.merge(group, (long) sign, Long::sum);
+  }
+
+  private void applyInstanceCounts() throws SQLException {
+    for (var delta : instanceDeltaByGroup.entrySet()) {
+      InstanceGroup group = delta.getKey();
+      long groupHash =
+          StoredText.hashText(group.state() + " " + group.level() + " " + group.incidentCount());
+      rows.getOrCreateRow(Table.INSTANCE_TOTAL, new RowId(group.definitionKey(), groupHash))
+          .setText(STATE, group.state())
+          .setNumber(LEVEL, group.level())
+          .setNumber(INCIDENT_COUNT, group.incidentCount())
+          .addNumber(INSTANCE_COUNT, delta.getValue());
+    }
+    instanceDeltaByGroup.clear();
   }
 }

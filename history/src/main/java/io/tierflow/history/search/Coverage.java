@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.history.index.StoredCursor;
 import io.tierflow.history.search.SearchException.Reason;
 import io.tierflow.history.store.Column;
+import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Row;
+import io.tierflow.history.store.Schema;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
@@ -96,9 +98,11 @@ final class Coverage {
         status.getNumber(Column.RESOLVED_TIME), status.getNumber(Column.USED_BYTES), processes);
   }
 
-  IndexPosition getPosition() {
+  IndexPosition getPosition(Database database) throws SQLException {
     return new IndexPosition(
-        StoredCursor.readPosition(status).build(), status.getNumber(Column.RESOLVED_TIME));
+        StoredCursor.readPosition(status).build(),
+        status.getNumber(Column.RESOLVED_TIME),
+        Schema.hasSearchIndexes(database, session));
   }
 
   /** Returns sentences that say why the index can lack an item. */

@@ -184,7 +184,7 @@ public final class Searches {
   private <T> T runInSnapshot(Query<T> query) {
     try (Session session = new Session(database.openReader(timeout))) {
       Coverage coverage = new Coverage(session);
-      positionCheck.accept(coverage.getPosition());
+      positionCheck.accept(coverage.getPosition(database));
       return query.runQuery(session, coverage);
     } catch (SQLException e) {
       throw database.isTimeout(e)

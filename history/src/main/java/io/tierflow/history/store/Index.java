@@ -78,9 +78,20 @@ public record Index(Table table, List<Column> columns, String predicate) {
     return INDEXES_BY_TABLE.getOrDefault(table, List.of());
   }
 
-  /** The writer's own deletions need the other indexes. */
+  static List<Index> getAllIndexes() {
+    return Stream.of(Table.values()).flatMap(table -> getIndexes(table).stream()).toList();
+  }
+
+  String getName() {
+    return table + "_by_" + columns.getFirst();
+  }
+
+  /**
+   * The writer's own deletions need the other indexes, and an ended user task is returned by its
+   * key at any lag.
+   */
   boolean isOnlyForSearches() {
-    return columns.getFirst() != END_TIME && columns.getFirst() != SCOPE_KEY;
+    return !List.of(END_TIME, SCOPE_KEY, USER_TASK_KEY).contains(columns.getFirst());
   }
 
   public static boolean isPrefixIndexed(Column column) {

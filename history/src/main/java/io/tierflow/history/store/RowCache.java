@@ -54,8 +54,15 @@ public final class RowCache {
 
   private final Map<Table, Map<Long, Owner>> ownersByTable = new EnumMap<>(Table.class);
 
+  private long indexedChangeCount;
+
   public RowCache(Session session) {
     this.session = session;
+  }
+
+  /** Returns how many of all flushed changes have changed a secondary index, if that existed. */
+  public long getIndexedChangeCount() {
+    return indexedChangeCount;
   }
 
   /** Reads all rows of {@code ownerKeys}, with few round trips. */
@@ -176,6 +183,7 @@ public final class RowCache {
       }
     }
     writer.writeChanges(session);
+    indexedChangeCount += writer.countIndexedChanges();
   }
 
   private Entry getEntry(Table table, RowId id) throws SQLException {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,19 @@ final class RowWriter {
       parameters.add(RowChecksums.computeChecksum(row));
     }
     return parameters;
+  }
+
+  /** Returns the number of insertions, deletions and updates that change a secondary index. */
+  long countIndexedChanges() {
+    List<Index> indexes = Index.getIndexes(table);
+    long count = indexes.isEmpty() ? 0 : insertions.size() + deletions.size();
+    for (var update : updates.entrySet()) {
+      if (indexes.stream()
+          .anyMatch(index -> !Collections.disjoint(index.columns(), update.getKey()))) {
+        count += update.getValue().size();
+      }
+    }
+    return count;
   }
 
   void writeChanges(Session session) throws SQLException {

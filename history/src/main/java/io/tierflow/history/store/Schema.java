@@ -1,9 +1,12 @@
 package io.tierflow.history.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Creates the tables and their indexes. */
@@ -13,6 +16,9 @@ public final class Schema {
    * table does not, if a writer that ignores it leaves it valid.
    */
   public static final long VERSION = 2;
+
+  /** SQLite sorts runs of its cache's size, which is faster while they fit the CPU's cache. */
+  private static final int SORT_CACHE_KIB = 1 << 10;
 
   private Schema() {}
 
@@ -54,13 +60,41 @@ public final class Schema {
    * rows once costs far less than a random page for each.
    */
   public static void createSearchIndexes(Database database, Session session) throws SQLException {
-    for (Table table : Table.values()) {
-      for (Index index : Index.getIndexes(table)) {
-        session.executeUpdate(Sql.createSql(defineIndex(index)));
-        session.commitTransaction();
-        database.limitLog(session);
-      }
+    SqliteDatabase.setCacheSize(session, SORT_CACHE_KIB);
+    for (Index index : Index.getAllIndexes()) {
+      session.executeUpdate(Sql.createSql(defineIndex(index)));
+      session.commitTransaction();
+      database.limitLog(session);
     }
+    SqliteDatabase.setCacheSize(session, SqliteDatabase.WRITER_CACHE_KIB);
+  }
+
+  /** Drops what {@link #createTable} defers, and returns false if none existed. */
+  public static boolean dropSearchIndexes(Session session) throws SQLException {
+    Set<Object> names = queryIndexNames(session);
+    List<Index> indexes =
+        Index.getAllIndexes().stream()
+            .filter(index -> index.isOnlyForSearches() && names.contains(index.getName()))
+            .toList();
+    for (Index index : indexes) {
+      session.executeUpdate(Sql.formatSql("DROP INDEX %s", index.getName()));
+    }
+    return !indexes.isEmpty();
+  }
+
+  public static boolean hasSearchIndexes(Database database, Session session) throws SQLException {
+    return !database.defersSearchIndexes()
+        || queryIndexNames(session)
+            .containsAll(Index.getAllIndexes().stream().map(Index::getName).toList());
+  }
+
+  /** Only SQLite defers indexes. */
+  private static Set<Object> queryIndexNames(Session session) throws SQLException {
+    return session
+        .queryValues(Sql.createSql("SELECT name FROM sqlite_schema WHERE type = 'index'"))
+        .stream()
+        .map(row -> requireNonNull(row.getFirst()))
+        .collect(toSet());
   }
 
   private static String defineColumn(Database database, Column column) {
@@ -72,10 +106,9 @@ public final class Schema {
 
   /** The primary key follows the index's columns, as it does in the order of every search. */
   private static String defineIndex(Index index) {
-    return "CREATE INDEX IF NOT EXISTS %s_by_%s ON %s (%s)%s"
+    return "CREATE INDEX IF NOT EXISTS %s ON %s (%s)%s"
         .formatted(
-            index.table(),
-            index.columns().getFirst(),
+            index.getName(),
             index.table(),
             Stream.concat(index.columns().stream(), index.table().getKeyColumns().stream())
                 .distinct()

@@ -31,7 +31,7 @@ public final class SqliteDatabase implements Database {
   private static final Logger LOG = LoggerFactory.getLogger(SqliteDatabase.class);
 
   static final int PAGE_BYTES = 4096;
-  private static final int WRITER_CACHE_KIB = 64 << 10;
+  static final int WRITER_CACHE_KIB = 64 << 10;
   private static final int LOG_BYTES = 128 << 20;
 
   /** A larger value writes a hot page less often, and syncs more at once. */
@@ -193,6 +193,10 @@ public final class SqliteDatabase implements Database {
       // TRUNCATE waits for the running searches. New ones start meanwhile.
       runCheckpoint(writer, endBytes > 2L * logBytes ? "TRUNCATE" : "PASSIVE");
     }
+  }
+
+  static void setCacheSize(Session writer, int sizeKib) throws SQLException {
+    writer.executeUpdate(Sql.formatSql("PRAGMA cache_size = %s", -sizeKib));
   }
 
   /** Returns whether it was blocked, the frames in the log, and how many the main file has. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.history.index.IndexHost;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.Database;
@@ -53,6 +54,7 @@ public abstract class IndexContract {
           Entity.OPERATION, "time");
 
   protected Database database;
+  IndexHost host = (_, _) -> true;
   private Searches searches;
 
   /** Returns an empty database. */
@@ -359,7 +361,7 @@ public abstract class IndexContract {
   void copyEvents(FakeCluster cluster, RetentionLimits limits, Random random) throws IOException {
     boolean hasAllEvents = false;
     while (!hasAllEvents) {
-      try (IndexSink sink = IndexSink.openSink(database, limits)) {
+      try (IndexSink sink = IndexSink.openSink(database, limits, host)) {
         var stream =
             cluster.openStream(ReadRequest.newBuilder().setAfter(sink.getCursor()).build());
         for (int batchCount = 1 + random.nextInt(8); batchCount > 0; batchCount--) {

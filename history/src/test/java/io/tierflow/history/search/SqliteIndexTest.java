@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.history.index.FullIndexSink;
 import io.tierflow.history.index.IndexFullException;
+import io.tierflow.history.index.IndexHost;
 import io.tierflow.history.index.IndexMerge;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
@@ -17,8 +18,10 @@ import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.history.store.Table;
 import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.history.testing.ShipmentEvents;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.Instance;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadRequest;
@@ -35,6 +38,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +65,81 @@ class SqliteIndexTest extends IndexRecoveryContract {
     copyEvents(cluster, NO_LIMITS, new Random(1));
 
     assertThat(countInstanceIndexes()).isEqualTo(Index.getIndexes(Table.INSTANCE).size());
+  }
+
+  /** Each sink ends at a random point, also with a drop in its open transaction. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void catchesUpWithoutItsSearchIndexes(long seed) throws Exception {
+    FakeCluster cluster = new FakeCluster(seed, Level.VARIABLES);
+    Random random = new Random(seed);
+    cluster.runCheckpoints(3);
+    copyEvents(cluster, NO_LIMITS, random);
+    cluster.runCheckpoints(20);
+
+    host = (_, _) -> false;
+    copyEvents(cluster, NO_LIMITS, random);
+    assertThat(countInstanceIndexes()).isOne();
+    assertHasAllEvents(cluster);
+
+    host = (_, _) -> true;
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, random);
+    assertThat(countInstanceIndexes()).isEqualTo(Index.getIndexes(Table.INSTANCE).size());
+    assertHasAllEvents(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The instances of the backlog, whether it refuses searches, free space, and the result.
+    "500, true, true, true",
+    "10, true, true, false",
+    "500, false, true, false",
+    "500, true, false, false"
+  })
+  void dropsItsSearchIndexesOnlyInALongBacklog(
+      int backlogCount, boolean isBehind, boolean hasSpace, boolean isDropExpected)
+      throws Exception {
+    ShipmentEvents events = new ShipmentEvents(Level.INSTANCES);
+    TestHost testHost = new TestHost();
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS, testHost)) {
+      sink.writeResponses(List.of(events.createPopulation(2000)));
+      testHost.isBehind = isBehind;
+      testHost.hasSpace = hasSpace;
+      sink.stageResponses(List.of(events.createPopulation(backlogCount)));
+      sink.writeResponses(List.of());
+    }
+
+    assertThat(countInstanceIndexes() == 1).isEqualTo(isDropExpected);
+  }
+
+  @Test
+  void createsItsSearchIndexesOnceTheDiskHasSpace() throws Exception {
+    TestHost testHost = new TestHost();
+    testHost.hasSpace = false;
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS, testHost)) {
+      sink.writeResponses(List.of(createResponse(Instance.Action.STARTED, 1)));
+      assertThat(countInstanceIndexes()).isOne();
+
+      testHost.hasSpace = true;
+      sink.writeResponses(List.of());
+      assertThat(countInstanceIndexes()).isEqualTo(Index.getIndexes(Table.INSTANCE).size());
+    }
+  }
+
+  private static final class TestHost implements IndexHost {
+    boolean isBehind;
+    boolean hasSpace = true;
+
+    @Override
+    public boolean isCurrent(Cursor cursor, long completeMillis) {
+      return !isBehind;
+    }
+
+    @Override
+    public boolean hasFreeSpace(long sizeBytes) {
+      return hasSpace;
+    }
   }
 
   /** The second index began after the first had stopped, and either can be the one that goes on. */

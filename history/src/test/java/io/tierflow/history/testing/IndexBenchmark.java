@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -38,9 +39,9 @@ public final class IndexBenchmark {
   private static final int RUN_COUNT = Integer.getInteger("runCount", 5);
 
   /** So many instances arrive in the order of their slots, as in a backlog. */
-  private static final int BACKLOG_COUNT = Integer.getInteger("backlogCount", 10_000);
+  private static final int BACKLOG_COUNT = Integer.getInteger("backlogCount", 250_000);
 
-  private static final int BATCHES_PER_COMMIT = Integer.getInteger("batchesPerCommit", 1);
+  private static final long BACKLOG_COMMIT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int EVENTS_PER_BATCH = 20_000;
   private static final int RESPONSE_MILLIS = 20;
   private static final int RUN_MILLIS = 20_000;
@@ -81,8 +82,9 @@ public final class IndexBenchmark {
   public static void measureWrites(Database database, int population, Level level)
       throws IOException, SQLException {
     ShipmentEvents events = new ShipmentEvents(level);
-    try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
-      measurePopulation(sink, events, population);
+    AtomicBoolean isCurrent = new AtomicBoolean(true);
+    try (IndexSink sink = IndexSink.openSink(database, LIMITS, (_, _) -> isCurrent.get())) {
+      measurePopulation(sink, events, population, isCurrent);
       for (int run = 0; run < RUN_COUNT; run++) {
         measureLoad(sink, events);
       }
@@ -94,16 +96,20 @@ public final class IndexBenchmark {
     }
   }
 
-  private static void measurePopulation(IndexSink sink, ShipmentEvents events, int population)
+  /** The population reaches a current, empty index as one backlog. */
+  private static void measurePopulation(
+      IndexSink sink, ShipmentEvents events, int population, AtomicBoolean isCurrent)
       throws IOException {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    long startBytes = readCounter("/proc/self/io", 5, 1);
+    long startBytes = readCounter("/proc/self/io", 1, 1);
     long cpuNanos = 0;
     long wallNanos = 0;
-    int batchCount = 0;
+    long commitNanos = BACKLOG_COMMIT_NANOS;
     sink.writeResponses(List.of(events.createPopulation(0)));
+    isCurrent.set(false);
     for (int count = 0; count < population; count += BACKLOG_COUNT) {
-      List<Event> backlog = new ArrayList<>(events.createPopulation(BACKLOG_COUNT).getEventsList());
+      ReadResponse window = events.createPopulation(BACKLOG_COUNT);
+      List<Event> backlog = new ArrayList<>(window.getEventsList());
       backlog.sort(Comparator.comparingInt(event -> Keys.getSlot(event.getInstanceKey())));
       cpuNanos -= threads.getCurrentThreadCpuTime();
       wallNanos -= System.nanoTime();
@@ -111,21 +117,33 @@ public final class IndexBenchmark {
         List<Event> part =
             backlog.subList(start, Math.min(backlog.size(), start + EVENTS_PER_BATCH));
         List<ReadResponse> batch = List.of(ReadResponse.newBuilder().addAllEvents(part).build());
-        if (++batchCount % BATCHES_PER_COMMIT == 0) {
+        if (wallNanos + System.nanoTime() >= commitNanos) {
           sink.writeResponses(batch);
+          commitNanos = wallNanos + System.nanoTime() + BACKLOG_COMMIT_NANOS;
         } else {
           sink.stageResponses(batch);
         }
       }
+      // Otherwise the time would step by over an hour, which delays the retention.
+      sink.stageResponses(
+          List.of(ReadResponse.newBuilder().setResolved(window.getResolved()).build()));
       cpuNanos += threads.getCurrentThreadCpuTime();
       wallNanos += System.nanoTime();
+      System.out.printf(
+          "%,d instances: %.1f s of CPU, %.1f s in all%n",
+          count + BACKLOG_COUNT, cpuNanos / 1e9, wallNanos / 1e9);
     }
+    isCurrent.set(true);
+    cpuNanos -= threads.getCurrentThreadCpuTime();
+    wallNanos -= System.nanoTime();
     sink.writeResponses(List.of(events.createPopulation(0)));
+    cpuNanos += threads.getCurrentThreadCpuTime();
+    wallNanos += System.nanoTime();
     System.out.printf(
-        "Per instance of the population: %.1f us of CPU, %.1f us in all, %d bytes to disk%n",
+        "Per instance of the population: %.1f us of CPU, %.1f us in all, %d bytes written%n",
         cpuNanos / 1e3 / population,
         wallNanos / 1e3 / population,
-        (readCounter("/proc/self/io", 5, 1) - startBytes) / population);
+        (readCounter("/proc/self/io", 1, 1) - startBytes) / population);
   }
 
   private static void measureLoad(IndexSink sink, ShipmentEvents events) throws IOException {

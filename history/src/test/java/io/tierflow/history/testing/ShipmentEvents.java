@@ -11,7 +11,9 @@ import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadResponse;
 import io.tierflow.protocol.event.Resolved;
 import io.tierflow.protocol.event.Tokens;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -34,10 +36,11 @@ public final class ShipmentEvents {
   private long timeMillis = RandomEngine.START_MILLIS;
   private long counter = 1L << 40;
 
-  /** The running instances have the numbers from firstNumber to nextNumber, exclusive. */
-  private long firstNumber;
+  /** The first runningCount are those of the running instances, in no order. */
+  private int[] runningNumbers = new int[1];
 
-  private long nextNumber;
+  private int runningCount;
+  private int nextNumber;
 
   public ShipmentEvents(Level level) {
     this.level = level;
@@ -55,10 +58,20 @@ public final class ShipmentEvents {
   /** One in a hundred waits at customs, and one in a thousand has an incident there. */
   public ReadResponse createPopulation(int count) {
     for (int index = 0; index < count; index++) {
-      long number = nextNumber++;
+      int number = nextNumber++;
+      if (runningCount == runningNumbers.length) {
+        runningNumbers = Arrays.copyOf(runningNumbers, 2 * runningCount);
+      }
+      runningNumbers[runningCount++] = number;
       timeMillis += 2;
       emitInstance(number, Instance.Action.STARTED);
-      emitTokens(number, number % 100 == 99 ? Map.of("customs-check", 1) : WAITS);
+      emitTokens(number, Map.of("print-label", 1));
+      emitTokens(number, Map.of("print-label", -1, "customs-check", 1));
+      if (number % 100 != 99) {
+        Map<String, Integer> deltas = new HashMap<>(WAITS);
+        deltas.put("customs-check", -1);
+        emitTokens(number, deltas);
+      }
       if (number % 1000 == 999) {
         Incident.Builder incident =
             Incident.newBuilder()
@@ -76,11 +89,13 @@ public final class ShipmentEvents {
     for (int index = 0; index < durationMillis; index++) {
       timeMillis++;
       if (random.nextDouble() < INSTANCES_PER_MILLI) {
+        int endedIndex = random.nextInt(runningCount);
+        endShipment(runningNumbers[endedIndex]);
+        runningNumbers[endedIndex] = nextNumber;
         startShipment(nextNumber++);
-        endShipment(firstNumber++);
       }
       for (int count = 0; count < MESSAGES_PER_MILLI; count++) {
-        applyMessage(random.nextLong(firstNumber, nextNumber));
+        applyMessage(runningNumbers[random.nextInt(runningCount)]);
       }
       while (!steps.isEmpty() && steps.peek().dueMillis() <= timeMillis) {
         steps.poll().action().run();

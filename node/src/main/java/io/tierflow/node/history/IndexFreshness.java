@@ -121,9 +121,14 @@ final class IndexFreshness {
   /** Also refuses an index that may lack a change which is older than MAX_LAG_MILLIS. */
   synchronized void requireCurrentIndex(IndexPosition position) {
     requireSameHistory(position);
-    Map.Entry<Long, Start> next =
-        startByCheckpoint.floorEntry(position.cursor().getCheckpoint() + 1);
-    if (next == null || computeLagMillis(next, position) > MAX_LAG_MILLIS) {
+    if (!position.hasSearchIndexes()) {
+      throw new SearchException(
+          Reason.PENDING,
+          "The index has the changes until %s, but lacks its search indexes. It creates them once it has caught up, and its disk has half of its size free. Retry later"
+              .formatted(Instant.ofEpochMilli(position.completeMillis())),
+          null);
+    }
+    if (!isCurrent(position.cursor(), position.completeMillis())) {
       throw new SearchException(
           Reason.UNAVAILABLE,
           "The index is behind: it has the changes only until %s. Retry later"
@@ -132,13 +137,18 @@ final class IndexFreshness {
     }
   }
 
-  private long computeLagMillis(Map.Entry<Long, Start> next, IndexPosition position) {
+  /** Returns whether an index at this position has every change older than MAX_LAG_MILLIS. */
+  synchronized boolean isCurrent(Cursor cursor, long completeMillis) {
+    Map.Entry<Long, Start> next = startByCheckpoint.floorEntry(cursor.getCheckpoint() + 1);
+    return next != null && computeLagMillis(next, completeMillis) <= MAX_LAG_MILLIS;
+  }
+
+  private long computeLagMillis(Map.Entry<Long, Start> next, long completeMillis) {
     Start start = next.getValue();
     long ageMillis = computeAgeMillis(start);
     // Without a control leader no checkpoint closes, but the partitions' time advances.
     return next.getKey() == getCheckpoint()
-        ? Math.min(
-            ageMillis, Math.abs(start.calendarMillis() + ageMillis - position.completeMillis()))
+        ? Math.min(ageMillis, Math.abs(start.calendarMillis() + ageMillis - completeMillis))
         : ageMillis;
   }
 

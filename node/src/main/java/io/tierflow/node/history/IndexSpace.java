@@ -20,10 +20,13 @@ final class IndexSpace {
 
   /** Measures the disk, and returns whether the index must not write. */
   boolean checkPause() {
-    isPaused =
-        diskSpace.getUsableBytes()
-            < (isPaused ? getResumeBytes() : diskSpace.getMinFreeBytes() / 2);
+    isPaused = diskSpace.getUsableBytes() < (isPaused ? getResumeBytes() : getPauseBytes());
     return isPaused;
+  }
+
+  /** Whether writing {@code sizeBytes} would not make the index pause. Thread-safe. */
+  boolean hasFreeSpace(long sizeBytes) {
+    return diskSpace.getUsableBytes() - diskSpace.getReservedBytes() - sizeBytes >= getPauseBytes();
   }
 
   /** Whether the index cannot resume unless the events that it retains are deleted. */
@@ -38,6 +41,10 @@ final class IndexSpace {
         && freeBytes + eventBytes >= getResumeBytes()
         && history.getConsumersList().stream()
             .anyMatch(consumer -> consumer.getName().equals(Limits.INDEX_CONSUMER_NAME));
+  }
+
+  private long getPauseBytes() {
+    return diskSpace.getMinFreeBytes() / 2;
   }
 
   private long getResumeBytes() {

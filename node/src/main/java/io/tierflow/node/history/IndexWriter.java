@@ -2,6 +2,7 @@ package io.tierflow.node.history;
 
 import io.tierflow.history.index.FullIndexSink;
 import io.tierflow.history.index.IndexFullException;
+import io.tierflow.history.index.IndexHost;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.SqliteDatabase;
@@ -51,6 +52,7 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
   private final Path file;
   private final RetentionLimits limits;
   private final IndexProgress progress;
+  private final IndexHost host;
   private volatile LocalEventSource.@Nullable LocalStream stream;
   private long nextAcknowledgementNanos = System.nanoTime();
   private volatile @Nullable Damage damage;
@@ -58,7 +60,13 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
   /** Whether the sink is a {@link FullIndexSink}, whose events must stay in the cluster. */
   private boolean isFull;
 
-  IndexWriter(LocalEventSource source, Path file, RetentionLimits limits, IndexProgress progress) {
+  IndexWriter(
+      LocalEventSource source,
+      Path file,
+      RetentionLimits limits,
+      IndexProgress progress,
+      IndexHost host) {
+    this.host = host;
     this.progress = progress;
     this.source = source;
     this.file = file;
@@ -130,7 +138,7 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
       Files.createDirectories(file.getParent());
       isFull = false;
       try {
-        return new CheckedSink(IndexSink.openSink(database, limits));
+        return new CheckedSink(IndexSink.openSink(database, limits, host));
       } catch (IndexFullException e) {
         isFull = true;
         progress.recordCause(e.getMessage() + FULL_ADVICE);

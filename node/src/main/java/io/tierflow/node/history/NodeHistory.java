@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tierflow.gateway.event.SearchCalls;
+import io.tierflow.history.index.IndexHost;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.search.Searches;
 import io.tierflow.history.store.Database;
@@ -14,6 +15,7 @@ import io.tierflow.node.core.NodeCore;
 import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Restores;
+import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.History;
@@ -260,7 +262,7 @@ public final class NodeHistory {
       return;
     }
     IndexProgress progress = new IndexProgress(System.nanoTime(), PAUSE_CAUSE);
-    IndexWriter writer = new IndexWriter(source, next.file(), next.limits(), progress);
+    IndexWriter writer = new IndexWriter(source, next.file(), next.limits(), progress, new Host());
     ObservedIndex index =
         new ObservedIndex(createSearches(new SqliteDatabase(next.file()), currentWriter), progress);
     embeddedIndex = index;
@@ -360,6 +362,18 @@ public final class NodeHistory {
     @Override
     public void reportDamage(long startNanos, Exception failure) {
       writer.reportDamage(startNanos, failure);
+    }
+  }
+
+  private final class Host implements IndexHost {
+    @Override
+    public boolean isCurrent(Cursor cursor, long completeMillis) {
+      return freshness.isCurrent(cursor, completeMillis);
+    }
+
+    @Override
+    public boolean hasFreeSpace(long sizeBytes) {
+      return space.hasFreeSpace(sizeBytes);
     }
   }
 

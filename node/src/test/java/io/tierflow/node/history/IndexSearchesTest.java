@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.search.Searches;
+import io.tierflow.history.store.Schema;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.SqliteDatabase;
@@ -79,6 +80,24 @@ class IndexSearchesTest {
     raiseCheckpoints(2);
     assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
     assertThat(createSearches(LONG_TIMEOUT).findRefusal()).contains("is behind");
+
+    writeEvents();
+    assertThat(searchInstances()).isEqualTo(OK);
+  }
+
+  /** Without them, a search would read all rows, and fail at its timeout. */
+  @Test
+  void returnsOnlyEndedItemsUntilTheSearchIndexesExist() throws Exception {
+    writeEvents(Instance.Action.COMPLETED);
+    try (Session session = new Session(new SqliteDatabase(getFile()).openWriter())) {
+      assertThat(Schema.dropSearchIndexes(session)).isTrue();
+      session.commitTransaction();
+    }
+
+    assertThat(searchInstances()).isEqualTo(UNAVAILABLE);
+    assertThat(createSearches(LONG_TIMEOUT).findRefusal()).contains("search indexes");
+    assertThat(submitQuery(Kind.GET_ENDED_ITEM, KEY, LONG_TIMEOUT).get(1, MINUTES).getStatus())
+        .isEqualTo(OK);
 
     writeEvents();
     assertThat(searchInstances()).isEqualTo(OK);
