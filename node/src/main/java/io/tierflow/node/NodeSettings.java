@@ -102,7 +102,7 @@ record NodeSettings(
     int coreCount = Runtime.getRuntime().availableProcessors();
     return config.isSet(Setting.PARTITION_LOOPS)
         ? config.getInt(Setting.PARTITION_LOOPS, 0, 64)
-        : Math.min(3 * coreCount / 4, 8);
+        : Math.min(coreCount < 4 ? coreCount - 1 : coreCount, 8);
   }
 
   /** The heap gets the same share. The rest is for buffers, the JVM and the page cache. */

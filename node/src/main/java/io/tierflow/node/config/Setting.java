@@ -83,7 +83,7 @@ public enum Setting {
   PARTITION_LOOPS(
       "N",
       "",
-      "The event loops for partitions. With 0, the main loop runs them. Default: three per 4 cores, at most 8."),
+      "The event loops for partitions. With 0, the main loop runs them. Default: one per core, at most 8, and one fewer below 4 cores."),
   // Gain: 4 ms save about 30% of the CPU of 48 nodes at 3,000 messages/s. Off because the median
   // latency then rises from 4 to 24 ms. Use it where idle cores are worth more than that latency.
   // See journal/node-cost.md.
