@@ -14,6 +14,7 @@ import io.tierflow.control.placement.HotPartitionBalancer;
 import io.tierflow.control.placement.ReplicaPlanner;
 import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.control.placement.SlotMover;
+import io.tierflow.control.placement.SlowLeaderBalancer;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
@@ -67,6 +68,7 @@ final class ControlLeader {
   private final SlotMover mover;
   private final ResizeCoordinator resizes;
   private final HotPartitionBalancer hotPartitions;
+  private final SlowLeaderBalancer slowLeaders;
   private final BackupCoordinator backups;
   private final RestoreCoordinator restores;
   private final StatusReporter status;
@@ -117,6 +119,7 @@ final class ControlLeader {
     mover = new SlotMover(state, statistics, settings.moveBytesPerSecond());
     resizes = new ResizeCoordinator(mover);
     hotPartitions = new HotPartitionBalancer(mover, settings.hotPartitionDelayMillis());
+    slowLeaders = new SlowLeaderBalancer(state, statistics);
     CoordinatorContext context =
         new CoordinatorContext(
             state,
@@ -348,6 +351,9 @@ final class ControlLeader {
     if (elapsedMillis % PLAN_INTERVAL_MILLIS == 0) {
       planReplicas();
       resizes.advanceResize();
+    }
+    if (elapsedMillis % SlowLeaderBalancer.SAMPLE_INTERVAL_MILLIS == 0) {
+      slowLeaders.sampleLoad();
     }
     if (elapsedMillis % HotPartitionBalancer.SAMPLE_INTERVAL_MILLIS == 0
         && !restores.isInProgress()) {

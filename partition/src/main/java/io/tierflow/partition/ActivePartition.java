@@ -242,7 +242,7 @@ final class ActivePartition {
     long nowMillis = state.environment.getMonotonicMillis();
     if (nowMillis >= nextReportMillis) {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
-      loadCounter.completeWindow(nowMillis);
+      loadCounter.completeWindow(nowMillis, state.scheduler.getBusyNanos());
       state.runInBackground(state.session.getStore()::estimateSizeBytes, size -> stateBytes = size);
       reportTrigger.requestRun();
     } else if (state.session.getCommittedAssignment().getEpoch() != reportedAssignmentEpoch) {
@@ -321,6 +321,8 @@ final class ActivePartition {
             .setStateBytes(stateBytes);
     if (state.counters.causalContext.getFeatureLevel() >= 5) {
       builder.setTimeMillis(state.counters.timeMillis);
+    } else {
+      builder.clearBusyMicrosPerSecond();
     }
     Optional.ofNullable(referenceScanner)
         .map(ReferenceScanner::getResult)

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -45,6 +46,7 @@ final class LeaderBalancer {
     this.layout = layout;
     this.canLead = canLead;
     this.isMovable = isMovable;
+    findInheritedPartitions();
   }
 
   /** Balances fully, by reordering only the partitions from {@code firstId} on, before they run. */
@@ -65,29 +67,57 @@ final class LeaderBalancer {
 
   /** Takes no step while a node may have failed, or has not reported its health. */
   static void balanceLeaders(ReplicaLayout layout, int maxStepCount) {
-    Predicate<Group> isMovable =
-        group ->
-            layout.isHealthy(group) || (Groups.isSettled(group) && layout.state.hasLeader(group));
-    if (!layout.hasSuspectedNode()
-        && new LeaderBalancer(layout, layout::canLead, isMovable).runSteps(maxStepCount)) {
+    if (!layout.hasSuspectedNode() && createForRunningPartitions(layout).runSteps(maxStepCount)) {
       SuccessorBalancer.balanceSuccessors(layout, layout::isHealthy);
     }
   }
 
+  /**
+   * Moves a leadership from node {@code senderId}, if that has {@code senderCount}, to a node with
+   * one fewer whose id satisfies {@code isReceiver}. Returns whether it has found one.
+   */
+  static boolean exchangeCounts(
+      ReplicaLayout layout, int senderId, int senderCount, IntPredicate isReceiver) {
+    LeaderBalancer balancer = createForRunningPartitions(layout);
+    Node sender = layout.getNode(senderId);
+    if (layout.hasSuspectedNode()
+        || !layout.canLead(sender)
+        || balancer.countLeaderships(sender) != senderCount) {
+      return false;
+    }
+    return balancer.applyChain(
+        balancer.searchFrom(
+            sender,
+            node ->
+                balancer.countLeaderships(node) == senderCount - 1 && isReceiver.test(node.getId()),
+            new HashSet<>(Set.of(senderId))));
+  }
+
+  private static LeaderBalancer createForRunningPartitions(ReplicaLayout layout) {
+    return new LeaderBalancer(
+        layout,
+        layout::canLead,
+        group ->
+            layout.isHealthy(group) || (Groups.isSettled(group) && layout.state.hasLeader(group)));
+  }
+
   /** Returns whether no step remains. */
   private boolean runSteps(int maxStepCount) {
-    findInheritedPartitions();
     for (int step = 0; step < maxStepCount; step++) {
-      List<Transfer> chain = findChain();
-      if (chain.isEmpty()) {
+      if (!applyChain(findChain())) {
         return true;
-      }
-      for (Transfer transfer : chain) {
-        layout.setPreferredLeader(layout.state.getGroup(transfer.partitionId()), transfer.to());
-        getInheritedIds(transfer.from()).remove(transfer.partitionId());
       }
     }
     return false;
+  }
+
+  /** Returns false if {@code chain} is empty. */
+  private boolean applyChain(List<Transfer> chain) {
+    for (Transfer transfer : chain) {
+      layout.setPreferredLeader(layout.state.getGroup(transfer.partitionId()), transfer.to());
+      getInheritedIds(transfer.from()).remove(transfer.partitionId());
+    }
+    return !chain.isEmpty();
   }
 
   private void findInheritedPartitions() {
@@ -134,7 +164,9 @@ final class LeaderBalancer {
         break;
       }
       if (visitedIds.add(start.getId())) {
-        List<Transfer> chain = searchFrom(start, visitedIds);
+        List<Transfer> chain =
+            searchFrom(
+                start, node -> countLeaderships(node) <= getMaxReceiverCount(start), visitedIds);
         if (!chain.isEmpty()) {
           return chain;
         }
@@ -143,7 +175,8 @@ final class LeaderBalancer {
     return List.of();
   }
 
-  private List<Transfer> searchFrom(Node start, Set<Integer> visitedIds) {
+  private List<Transfer> searchFrom(
+      Node start, Predicate<Node> isReceiver, Set<Integer> visitedIds) {
     Map<Integer, Transfer> transferByReceiver = new HashMap<>();
     Deque<Node> queue = new ArrayDeque<>(List.of(start));
     while (!queue.isEmpty()) {
@@ -154,7 +187,7 @@ final class LeaderBalancer {
           continue;
         }
         transferByReceiver.put(to.getId(), transfer);
-        if (countLeaderships(to) <= getMaxReceiverCount(start)) {
+        if (isReceiver.test(to)) {
           List<Transfer> chain = new ArrayList<>();
           for (Transfer link = transfer;
               link != null;

@@ -113,7 +113,11 @@ final class ReplicaLayout {
 
   /** A member is deleted only when no target names it. */
   Node getNode(ReplicaId replica) {
-    return requireNonNull(nodeById.get(replica.getNodeId()));
+    return getNode(replica.getNodeId());
+  }
+
+  Node getNode(int nodeId) {
+    return requireNonNull(nodeById.get(nodeId));
   }
 
   /** Returns whether no change of the group is in progress and all its replicas are up. */

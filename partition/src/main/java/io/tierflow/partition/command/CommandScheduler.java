@@ -66,6 +66,7 @@ public final class CommandScheduler {
   private int commandCount;
   private long commandBytes;
   private long runStartNanos;
+  private long busyNanos;
   private boolean stopped;
 
   CommandScheduler(
@@ -114,6 +115,11 @@ public final class CommandScheduler {
         : "";
   }
 
+  /** Returns the elapsed time of all runs so far. */
+  public long getBusyNanos() {
+    return busyNanos;
+  }
+
   /** Counts parked commands too. */
   public int getCommandCount() {
     return commandCount;
@@ -150,6 +156,7 @@ public final class CommandScheduler {
         break;
       }
     }
+    busyNanos += loop.getMonotonicNanos() - runStartNanos;
     environment.observer.onCommandsRun(runWork, environment.loadBudget.getReservedBytes());
   }
 

@@ -7,12 +7,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/** Measures commands per slot, for the control tier's moves by load. */
+/** Measures commands per slot and the engine's time, for the control tier's moves by load. */
 public final class SlotLoadCounter {
   private static final int REPORTED_SLOT_COUNT = 8;
 
   private final int[] countBySlot = new int[Slots.COUNT];
   private long windowStartMillis;
+  private long windowStartBusyNanos;
   private long totalCount;
   private GroupReport lastWindow = GroupReport.getDefaultInstance();
 
@@ -30,10 +31,13 @@ public final class SlotLoadCounter {
     return lastWindow;
   }
 
-  public void completeWindow(long nowMillis) {
+  /** {@code busyNanos} is the engine's total. */
+  public void completeWindow(long nowMillis, long busyNanos) {
     long durationMillis = Math.max(1, nowMillis - windowStartMillis);
     GroupReport.Builder load =
-        GroupReport.newBuilder().setCommandsPerSecond(totalCount * 1000 / durationMillis);
+        GroupReport.newBuilder()
+            .setCommandsPerSecond(totalCount * 1000 / durationMillis)
+            .setBusyMicrosPerSecond((busyNanos - windowStartBusyNanos) / durationMillis);
     if (totalCount > 0) {
       for (int slot : findBusiestSlots()) {
         load.addBusiestSlotsBuilder()
@@ -44,6 +48,7 @@ public final class SlotLoadCounter {
     }
     lastWindow = load.build();
     totalCount = 0;
+    windowStartBusyNanos = busyNanos;
     windowStartMillis = nowMillis;
   }
 
