@@ -86,6 +86,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  long getPeriodNanos() {
+    return ioLoop.getPeriodNanos();
+  }
+
   /** Runs {@code task} before the loop next polls its sockets. Call from this loop only. */
   void executeAfterIteration(Runnable task) {
     if (!ioLoop.isShuttingDown()) {

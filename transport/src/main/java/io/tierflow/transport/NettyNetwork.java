@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * TCP connections between nodes. All channels and the listener run on one event loop, and all that
- * is sent to a peer during one iteration of that loop becomes one write. Call {@link #bind}, then
- * {@link #start}; envelopes sent before that are dropped.
+ * is sent to a peer during one iteration of that loop becomes one write, which {@link FlushPacer}
+ * may delay. Call {@link #bind}, then {@link #start}; envelopes sent before that are dropped.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
@@ -56,6 +56,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   volatile HostResolver resolver = InetAddress::getAllByName;
   final Incarnations incarnations = new Incarnations();
   final TokenProof localTokenProof;
+  final FlushPacer flushPacer;
   private final int maxUnverifiedCount = FileDescriptors.getMaxUnverifiedConnectionCount();
   private final NettyEventLoop loop;
   private final int localNodeId;
@@ -79,6 +80,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.tls = tls;
+    flushPacer = new FlushPacer(loop, loop::executeAfterIteration, loop::getPeriodNanos);
     localTokenProof =
         tls == null
             ? TokenProof.EMPTY
@@ -205,6 +207,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     loop.execute(() ->
         loop.executeAfterIteration(() -> {
+          flushPacer.runFlushes();
           List.copyOf(connections).forEach(Connection::closeChannel);
           server.close().syncUninterruptibly();
         }));

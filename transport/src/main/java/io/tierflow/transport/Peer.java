@@ -34,6 +34,7 @@ final class Peer {
   private @Nullable Connection inbound;
   private @Nullable Connection lastWritten;
   private boolean flushRequested;
+  private boolean hasPacedFlush;
 
   /** True from the start of an attempt until its connection has ended and the backoff is over. */
   private boolean dialling;
@@ -62,13 +63,23 @@ final class Peer {
     if (!queue.offerEnvelope(envelope)) {
       network.logWarning("Dropping messages for node " + nodeId + ": its send queue is full");
     }
-    requestFlush();
+    if (!envelope.hasRequests() && !envelope.hasResponses() && !envelope.hasSlotCommands()) {
+      requestFlush();
+    } else if (!hasPacedFlush) {
+      hasPacedFlush = true;
+      network.flushPacer.addFlush(this::runPacedFlush);
+    }
+  }
+
+  private void runPacedFlush() {
+    hasPacedFlush = false;
+    flushQueue();
   }
 
   void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;
-      network.getLoop().executeAfterIteration(this::flushQueue);
+      network.getLoop().executeAfterIteration(this::runRequestedFlush);
     }
   }
 
@@ -108,8 +119,12 @@ final class Peer {
     return outbound != null && (preferOutbound || inbound == null) ? outbound : inbound;
   }
 
-  private void flushQueue() {
+  private void runRequestedFlush() {
     flushRequested = false;
+    flushQueue();
+  }
+
+  private void flushQueue() {
     if (queue.isEmpty()) {
       return;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.Network;
+import io.tierflow.transport.loop.LoopPool;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,8 @@ final class TestNode implements Network.Listener, AutoCloseable {
   final BlockingQueue<Received> messages = new LinkedBlockingQueue<>();
   final BlockingQueue<Integer> resets = new LinkedBlockingQueue<>();
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
-  final NettyEventLoop loop = new NettyEventLoop("test", failures::add);
+  final LoopPool pool = new LoopPool("test", 1, failures::add);
+  final NettyEventLoop loop = new NettyEventLoop(pool.createLoop("test"), failures::add);
   final NettyNetwork network;
   final int nodeId;
   final int port;
