@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -74,27 +73,24 @@ final class LeaderBalancer {
   }
 
   /**
-   * Moves a leadership from node {@code senderId} to a node whose id satisfies {@code isReceiver},
-   * and returns whether it has found one. Each of the two must have as many leaderships as {@code
-   * getMeasuredCount} returns for its id, or else a transfer is still in progress.
+   * Moves a leadership from node {@code senderId}, if that has {@code senderCount}, to a node with
+   * one fewer whose id satisfies {@code isReceiver}. Returns whether it has found one.
    */
-  static boolean moveLeadership(
-      ReplicaLayout layout,
-      int senderId,
-      IntPredicate isReceiver,
-      IntUnaryOperator getMeasuredCount) {
+  static boolean exchangeCounts(
+      ReplicaLayout layout, int senderId, int senderCount, IntPredicate isReceiver) {
     LeaderBalancer balancer = createForRunningPartitions(layout);
-    Predicate<Node> isMeasured =
-        node -> balancer.countLeaderships(node) == getMeasuredCount.applyAsInt(node.getId());
     Node sender = layout.getNode(senderId);
-    return !layout.hasSuspectedNode()
-        && layout.canLead(sender)
-        && isMeasured.test(sender)
-        && balancer.applyChain(
-            balancer.searchFrom(
-                sender,
-                node -> isReceiver.test(node.getId()) && isMeasured.test(node),
-                new HashSet<>(Set.of(senderId))));
+    if (layout.hasSuspectedNode()
+        || !layout.canLead(sender)
+        || balancer.countLeaderships(sender) != senderCount) {
+      return false;
+    }
+    return balancer.applyChain(
+        balancer.searchFrom(
+            sender,
+            node ->
+                balancer.countLeaderships(node) == senderCount - 1 && isReceiver.test(node.getId()),
+            new HashSet<>(Set.of(senderId))));
   }
 
   private static LeaderBalancer createForRunningPartitions(ReplicaLayout layout) {
@@ -143,14 +139,9 @@ final class LeaderBalancer {
     return node.getLeaderCount() + getInheritedIds(node).size();
   }
 
-  /** A node that {@link SlowLeaderBalancer} has relieved counts one more, so it gets none back. */
-  private int getWeightedCount(Node node) {
-    return countLeaderships(node) + (layout.isSlowLeader(node) ? 1 : 0);
-  }
-
   /** Returns the highest count that a node may have to receive a leadership from {@code sender}. */
   private int getMaxReceiverCount(Node sender) {
-    int count = getWeightedCount(sender);
+    int count = countLeaderships(sender);
     return getInheritedIds(sender).isEmpty()
         ? count - 2
         : (int) (MAX_TEMPORARY_COUNT_RATIO * count) - 1;
@@ -166,7 +157,7 @@ final class LeaderBalancer {
             .filter(canLead)
             .sorted(Comparator.comparingInt(this::getMaxReceiverCount).reversed())
             .toList();
-    int minCount = nodes.stream().mapToInt(this::getWeightedCount).min().orElse(0);
+    int minCount = nodes.stream().mapToInt(this::countLeaderships).min().orElse(0);
     Set<Integer> visitedIds = new HashSet<>();
     for (Node start : nodes) {
       if (getMaxReceiverCount(start) < minCount) {
@@ -175,7 +166,7 @@ final class LeaderBalancer {
       if (visitedIds.add(start.getId())) {
         List<Transfer> chain =
             searchFrom(
-                start, node -> getWeightedCount(node) <= getMaxReceiverCount(start), visitedIds);
+                start, node -> countLeaderships(node) <= getMaxReceiverCount(start), visitedIds);
         if (!chain.isEmpty()) {
           return chain;
         }

@@ -99,10 +99,6 @@ final class ReplicaLayout {
     return node.isAvailable() && statistics.getHealth(node.getId()) == NodeHealth.HEALTHY;
   }
 
-  boolean isSlowLeader(Node node) {
-    return statistics.isSlowLeader(node.getId());
-  }
-
   boolean hasSuspectedNode() {
     return availableNodes.stream().anyMatch(node -> statistics.isSuspected(node.getId()));
   }

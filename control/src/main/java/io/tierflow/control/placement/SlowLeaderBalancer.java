@@ -1,7 +1,5 @@
 package io.tierflow.control.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.protocol.schema.Group;
@@ -12,17 +10,17 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Under a high load, moves a leadership from a slow machine to a fast one that leads no more
- * partitions. A machine's speed is the time that its engines take per command, including their
- * waits for a core. {@link LeaderBalancer} does not undo a move during the sender's cooldown. See
+ * If the partitions do not divide evenly, some nodes must lead one more than the others. Under a
+ * high load, this moves that leadership from a slow machine to a fast one. A machine's speed is the
+ * time that its engines take per command, including their waits for a core.
+ *
+ * <p>A move only exchanges the counts of two nodes, so {@link LeaderBalancer} does not undo it. See
  * journal/leader-balance.md.
  */
 public final class SlowLeaderBalancer {
@@ -36,11 +34,8 @@ public final class SlowLeaderBalancer {
   /** With its commits and responses, such an engine takes about half of an event loop. */
   private static final double MIN_BUSY_MICROS_PER_SECOND = 300_000;
 
-  /**
-   * A receiver's time per command is at most this share of the sender's, or the square of it if
-   * both lead equally many. A second leadership adds up to a quarter to that time.
-   */
-  private static final double COST_RATIO = 0.7;
+  /** A second leadership adds up to a quarter to the time per command on equal machines. */
+  private static final double MAX_RECEIVER_COST_RATIO = 0.7;
 
   /** For this long a sender receives nothing, so a wrong estimate causes no oscillation. */
   static final int COOLDOWN_SAMPLE_COUNT = 600;
@@ -74,37 +69,25 @@ public final class SlowLeaderBalancer {
   /** Call once per {@link #SAMPLE_INTERVAL_MILLIS}. Relieves at most one node. */
   public void sampleLoad() {
     sampleCount++;
-    cooldownEndByNodeId.values().removeIf(end -> end <= sampleCount);
     updateWindows();
-    if (!state.getHeader().hasResize()) {
-      relieveSlowestNode(computeNodeLoads());
-    }
-    statistics.setSlowLeaderIds(Set.copyOf(cooldownEndByNodeId.keySet()));
-  }
-
-  private void relieveSlowestNode(Map<Integer, NodeLoad> loadByNodeId) {
-    double minCostMicros =
-        loadByNodeId.values().stream().mapToDouble(NodeLoad::maxCostMicros).min().orElse(0);
+    Map<Integer, NodeLoad> loadByNodeId = computeNodeLoads();
     List<Map.Entry<Integer, NodeLoad>> senders =
         loadByNodeId.entrySet().stream()
-            .filter(entry ->
-                entry.getValue().minBusyMicros() >= MIN_BUSY_MICROS_PER_SECOND
-                    && COST_RATIO * entry.getValue().minCostMicros() >= minCostMicros)
+            .filter(entry -> entry.getValue().partitionCount() > 1)
+            .filter(entry -> entry.getValue().minBusyMicros() >= MIN_BUSY_MICROS_PER_SECOND)
             .sorted(Comparator.comparingDouble(entry -> -entry.getValue().minCostMicros()))
             .toList();
-    if (senders.isEmpty()) {
+    if (senders.isEmpty() || state.getHeader().hasResize()) {
       return;
     }
     ReplicaLayout layout = new ReplicaLayout(state, statistics);
     for (Map.Entry<Integer, NodeLoad> sender : senders) {
       NodeLoad load = sender.getValue();
-      if (LeaderBalancer.moveLeadership(
+      if (LeaderBalancer.exchangeCounts(
           layout,
           sender.getKey(),
-          nodeId ->
-              !cooldownEndByNodeId.containsKey(nodeId)
-                  && isFastEnough(loadByNodeId.get(nodeId), load),
-          nodeId -> requireNonNull(loadByNodeId.get(nodeId)).partitionCount())) {
+          load.partitionCount(),
+          nodeId -> isFasterReceiver(nodeId, loadByNodeId, load))) {
         LOG.info(
             "Node {} passes on one of {} leaderships: it takes {} us per command",
             sender.getKey(),
@@ -116,13 +99,13 @@ public final class SlowLeaderBalancer {
     }
   }
 
-  private static boolean isFastEnough(@Nullable NodeLoad receiver, NodeLoad sender) {
-    if (receiver == null || receiver.partitionCount() > sender.partitionCount()) {
-      return false;
-    }
-    double maxRatio =
-        receiver.partitionCount() < sender.partitionCount() ? COST_RATIO : COST_RATIO * COST_RATIO;
-    return receiver.maxCostMicros() <= maxRatio * sender.minCostMicros();
+  private boolean isFasterReceiver(
+      int nodeId, Map<Integer, NodeLoad> loadByNodeId, NodeLoad senderLoad) {
+    NodeLoad load = loadByNodeId.get(nodeId);
+    return load != null
+        && load.partitionCount() == senderLoad.partitionCount() - 1
+        && load.maxCostMicros() <= MAX_RECEIVER_COST_RATIO * senderLoad.minCostMicros()
+        && sampleCount >= cooldownEndByNodeId.getOrDefault(nodeId, 0L);
   }
 
   /** A window has only reports of the recorded term that have commands and a busy time. */

@@ -16,7 +16,6 @@ public final class ClusterStatistics {
   private final Map<Integer, ControlStatus.Disk> diskByNode = new TreeMap<>();
   private final Map<Integer, NodeHealth> healthByNode = new TreeMap<>();
   private Set<Integer> suspectedNodeIds = Set.of();
-  private Set<Integer> slowLeaderIds = Set.of();
 
   /** Returns false, and keeps the stored report, if that is newer by term and sequence. */
   public boolean offerReport(GroupReport report) {
@@ -46,15 +45,6 @@ public final class ClusterStatistics {
 
   public boolean isSuspected(int nodeId) {
     return suspectedNodeIds.contains(nodeId);
-  }
-
-  /** These nodes have recently passed on a leadership because they were slow. */
-  public void setSlowLeaderIds(Set<Integer> nodeIds) {
-    slowLeaderIds = nodeIds;
-  }
-
-  public boolean isSlowLeader(int nodeId) {
-    return slowLeaderIds.contains(nodeId);
   }
 
   public void putHealth(int nodeId, NodeHealth health) {

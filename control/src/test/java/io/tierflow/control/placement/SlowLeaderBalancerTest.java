@@ -38,24 +38,6 @@ class SlowLeaderBalancerTest {
   }
 
   @Test
-  void verySlowMachineLeadsNothingUntilItsCooldownHasEnded() {
-    List<Integer> leaderIds = groups.listLeaderIds();
-    int slowId =
-        leaderIds.stream()
-            .filter(nodeId -> Collections.frequency(leaderIds, nodeId) == 1)
-            .findFirst()
-            .orElseThrow();
-    ToDoubleFunction<Group> getCost = group -> group.getLeaderNodeId() == slowId ? 180 : 70;
-
-    assertThat(runSamples(SlowLeaderBalancer.COOLDOWN_SAMPLE_COUNT, HIGH_RATE, getCost))
-        .isBetween(1, 2);
-    assertThat(groups.listLeaderIds()).doesNotContain(slowId);
-
-    runSamples(SlowLeaderBalancer.WINDOW_SAMPLE_COUNT + 1, HIGH_RATE, _ -> 70);
-    assertThat(groups.listLeaderIds()).containsOnlyOnce(slowId);
-  }
-
-  @Test
   void nothingMovesAtALowLoad() {
     assertThat(runSamples(30, 1_000, group -> leadsTwo(group) ? 200 : 50)).isZero();
   }
