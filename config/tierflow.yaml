@@ -83,7 +83,7 @@
 # A node hands over its leaderships if its average delay is above this and four times that of its peers. 1h turns that off. (TIME)
 #degraded-delay: 50ms
 
-# The event loops for partitions. With 0, the main loop runs them. Default: three per 4 cores, at most 8. (N)
+# The event loops for partitions. With 0, the main loop runs them. Default: one per core, at most 8, and one fewer below 4 cores. (N)
 #partition-loops:
 
 # The least time between two iterations of the event loops, at most 10ms. A few ms save CPU on many lightly loaded nodes, and add about five times that to each call. (TIME)
