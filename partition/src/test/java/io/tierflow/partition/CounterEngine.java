@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.testing.SimulatedClock;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -24,11 +25,12 @@ import java.util.function.LongConsumer;
 /**
  * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
  * The name "read" only reads, "level" answers with the feature level, "throw" throws after its
- * write, and a message id is two further reads. A list request scans as often as its limit says.
- * Each step of an installation appends the name of one resource to a record, and writes the size of
- * that resource twice to another.
+ * write, "slow" takes 1 ms, and a message id is two further reads. A list request scans as often as
+ * its limit says. Each step of an installation appends the name of one resource to a record, and
+ * writes the size of that resource twice to another.
  */
-record CounterEngine(EngineHost host, BooleanSupplier startEventsPending) implements Engine {
+record CounterEngine(EngineHost host, BooleanSupplier startEventsPending, SimulatedClock clock)
+    implements Engine {
   /** In a key, precedes the decimal key of the definition to which the record refers. */
   static final String REFERENCE_PREFIX = "definition-";
 
@@ -53,6 +55,9 @@ record CounterEngine(EngineHost host, BooleanSupplier startEventsPending) implem
     long count = stored == null ? 0 : Long.parseLong(stored.toStringUtf8());
     if (!message.getName().equals("read")) {
       transaction.put(key, ByteString.copyFromUtf8(Long.toString(++count)));
+    }
+    if (message.getName().equals("slow")) {
+      clock.stepClockSource(1);
     }
     if (message.getName().equals("throw")) {
       throw new IllegalStateException("planted failure");

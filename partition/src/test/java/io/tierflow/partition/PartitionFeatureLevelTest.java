@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tierflow.partition.commit.PartitionCounters;
 import io.tierflow.protocol.FeatureLevels;
+import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
@@ -58,6 +59,26 @@ class PartitionFeatureLevelTest {
     fixture.scheduler.runFor(Duration.ofMinutes(1));
 
     assertThat(fixture.sessions.get(1).store.get(key)).as("the unused dictionary").isNull();
+  }
+
+  @Test
+  void reportsTheBusyTimeOfTheEngineFromLevel5() {
+    assertThat(runSlowCommands().getBusyMicrosPerSecond()).isZero();
+
+    fixture.publishFeatureLevel(5);
+    GroupReport report = runSlowCommands();
+
+    assertThat(report.getCommandsPerSecond()).isPositive();
+    assertThat((double) report.getBusyMicrosPerSecond() / report.getCommandsPerSecond())
+        .isBetween(950.0, 1_050.0);
+  }
+
+  private GroupReport runSlowCommands() {
+    for (int count = 0; count < 300; count++) {
+      fixture.sendMessage(1, 0, "slow", "key");
+      fixture.scheduler.runFor(Duration.ofMillis(10));
+    }
+    return fixture.getReport(1);
   }
 
   private long writeAndGetLevel() {

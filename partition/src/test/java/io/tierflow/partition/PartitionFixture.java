@@ -65,7 +65,7 @@ final class PartitionFixture implements Network, ReportSink {
             new PartitionObserver() {},
             engineHost -> {
               engineHosts.add(engineHost);
-              return new CounterEngine(engineHost, () -> isUpdatingStartEvents);
+              return new CounterEngine(engineHost, () -> isUpdatingStartEvents, process.getClock());
             });
     metadata.addGroupsBuilder().setGroupId(1).addInitialSlots(Slots.createRange(0, Slots.COUNT));
     metadata.addGroupsBuilder().setGroupId(2);
