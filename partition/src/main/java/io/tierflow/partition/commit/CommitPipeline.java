@@ -211,6 +211,7 @@ public final class CommitPipeline {
             .setKey(PartitionCounters.STORAGE_KEY)
             .setValue(proposedHeader.toByteString())
             .build());
+    compressor.setFeatureLevel(counters.causalContext.getFeatureLevel());
     MutationBatch mutations = entry.proposeEntry(session, compressor);
     if (recordedMutations != null) {
       for (Mutation mutation : mutations.getMutationsList()) {

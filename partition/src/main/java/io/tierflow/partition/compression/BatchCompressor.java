@@ -15,6 +15,13 @@ public final class BatchCompressor {
   private final ValueEncoder encoder = ValueEncoder.createWithoutDictionary();
   private final CompressionSampler sampler = new CompressionSampler();
 
+  /** Decides only which values are worth compressing. Every level reads every result. */
+  private int featureLevel;
+
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
+  }
+
   /** Returns the serialized batch with compressed values. */
   public ByteString serializeBatch(MutationBatch batch) {
     MutationBatch.Builder compressed = null;
@@ -51,7 +58,7 @@ public final class BatchCompressor {
     }
     ByteString encoded = encoder.encodeValue(value);
     if (isSampled) {
-      sampler.recordResult(kind, value.size(), encoded.size());
+      sampler.recordResult(kind, value.size(), encoded.size(), featureLevel);
     }
     return ValueFormat.hasMarker(encoded)
         ? Mutation.newBuilder().setKey(put.getKey()).setValue(encoded).build()

@@ -2,11 +2,13 @@ package io.tierflow.partition.compression;
 
 /**
  * Decides for which kinds of records LZ4 is worth its time. A kind whose recent values have shrunk
- * by less than an eighth is only sampled. By CPU time alone the bound would be a quarter, but saved
- * bytes also save disk and page cache. See journal/leader-cost.md.
+ * by less than a quarter is only sampled. Below feature level 5 the bound is an eighth, because the
+ * log and the tables are not compressed, so saved bytes also save disk and page cache. See
+ * journal/leader-cost.md and journal/bytes-per-message.md.
  */
 final class CompressionSampler {
-  private static final int MIN_SAVING_DIVISOR = 8;
+  private static final int MIN_SAVING_DIVISOR = 4;
+  private static final int LEVEL_4_MIN_SAVING_DIVISOR = 8;
   private static final int SAMPLE_INTERVAL = 16;
 
   /** Bounds how long earlier values outweigh the recent ones. */
@@ -27,8 +29,9 @@ final class CompressionSampler {
     return !isSkipped;
   }
 
-  void recordResult(int kind, int valueBytes, int compressedBytes) {
-    int missedBytes = valueBytes / MIN_SAVING_DIVISOR - (valueBytes - compressedBytes);
+  void recordResult(int kind, int valueBytes, int compressedBytes, int featureLevel) {
+    int divisor = featureLevel >= 5 ? MIN_SAVING_DIVISOR : LEVEL_4_MIN_SAVING_DIVISOR;
+    int missedBytes = valueBytes / divisor - (valueBytes - compressedBytes);
     deficitBytes[kind] =
         Math.clamp(deficitBytes[kind] + missedBytes, -MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
   }

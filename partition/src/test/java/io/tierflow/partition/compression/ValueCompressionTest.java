@@ -69,6 +69,17 @@ class ValueCompressionTest {
     assertThat(countCompressed(1, 1_000, sparse)).isGreaterThan(950);
   }
 
+  @Test
+  void onlySamplesAKindThatShrinksByAFifthOnceTheDiskIsCompressed() {
+    Supplier<ByteString> values =
+        () -> createRandomBytes(470).concat(ByteString.copyFrom(new byte[130]));
+
+    compressor.setFeatureLevel(4);
+    assertThat(countCompressed(1, 1_600, values)).isEqualTo(1_600);
+    compressor.setFeatureLevel(5);
+    assertThat(countCompressed(2, 1_600, values)).isBetween(100, 101);
+  }
+
   /** Pieces of the dictionary and of the value itself give matches of every position and length. */
   @Test
   void lz4RestoresValuesOfEveryShape() {
