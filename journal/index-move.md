@@ -29,4 +29,4 @@ of running instances that the continuing file had yet to read; it now adds those
 - Searches get 503 during the copy, which sends and syncs 1 MiB at a time.
 - The copy waits until it can reserve the file's size beyond `min-free-disk`, and room for a merge.
 - A merge reads every row of the other file. A planned move needs none, because the former node has deleted its file after the last one.
-- Below feature level 5 nothing is copied, so a move from a running node is [refused](bugs/drain-before-finalization-drops-history.md).
+- Below feature level 5 nothing is copied, so a move from a running node is [refused](bugs/drain-before-finalization-drops-history.md), and a failed node's file is [merged later](bugs/failover-before-finalization-drops-history.md).

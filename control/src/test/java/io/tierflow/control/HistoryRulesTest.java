@@ -364,6 +364,37 @@ class HistoryRulesTest {
         .returns(expectedCheckpoint, Gap::getRestoredCheckpoint);
   }
 
+  /** An export without a cursor of its own would resume there, and skip what it has discarded. */
+  @Test
+  void returnFromARestoredClusterTakesTheAcknowledgedCursorBack() throws RefusalException {
+    runCheckpoints(99, 0);
+    acknowledgeCheckpoint("sink", 90);
+    Cursor.Builder cursor = Cursor.newBuilder().setClusterId(8).setCheckpoint(200);
+    cursor.addAncestorsBuilder().setClusterId(CLUSTER_ID).setCheckpoint(10);
+
+    assertThat(openGapAfter(cursor.build()).getGap().getRestoredCheckpoint()).isEqualTo(10);
+
+    assertThat(getHistory().getConsumers(0).getAcknowledgedCheckpoint()).isEqualTo(10);
+  }
+
+  @Test
+  void nodeReportsAFileThatTheIndexHasLeftBeforeTheFinalization() throws RefusalException {
+    state.editHeader().setFeatureLevel(4);
+    state.putMember(Member.newBuilder().setNodeId(2).setState(Member.State.DOWN).build());
+    HistoryRules.planIndexNode(state, nodeId -> nodeId == 2);
+    HistoryOperation.Builder report = HistoryOperation.newBuilder().setAddFormerIndexNodeId(2);
+    assertThatThrownBy(() -> execute(report)).isInstanceOf(RefusalException.class);
+    state.editHeader().setFeatureLevel(5);
+
+    execute(report);
+
+    for (int nodeId : List.of(2, getHistory().getSettings().getIndexNodeId(), 9)) {
+      assertThatThrownBy(() -> execute(report.setAddFormerIndexNodeId(nodeId)))
+          .isInstanceOf(RefusalException.class);
+    }
+    assertThat(getHistory().getFormerIndexNodeIdsList()).containsExactly(2);
+  }
+
   @Test
   void formerNodeHoldsTheIndexUntilItIsCopied() throws RefusalException {
     acknowledgeCheckpoint(Limits.INDEX_CONSUMER_NAME, 0);

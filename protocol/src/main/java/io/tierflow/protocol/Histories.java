@@ -29,6 +29,15 @@ public final class Histories {
             || history.getFormerIndexNodeIdsList().contains(member.getNodeId()));
   }
 
+  /** Returns whether a file of the index on {@code nodeId} could be copied, but is not known. */
+  public static boolean isUnlistedIndexNode(MetadataOrBuilder metadata, int nodeId) {
+    History history = metadata.getHistory();
+    return hasRetainingLevel(metadata)
+        && history.getSettings().hasIndexNodeId()
+        && history.getSettings().getIndexNodeId() != nodeId
+        && !history.getFormerIndexNodeIdsList().contains(nodeId);
+  }
+
   public static boolean isIndexEnabled(HistorySettings settings) {
     return settings.getLevel() != Level.LEVEL_UNSPECIFIED && settings.getIndexMaxBytes() > 0;
   }

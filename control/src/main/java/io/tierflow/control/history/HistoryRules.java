@@ -85,6 +85,8 @@ public final class HistoryRules {
         deleteConsumer(state, index);
       }
       case FINISH_INDEX_COPY -> finishIndexCopy(state, operation.getFinishIndexCopy());
+      case ADD_FORMER_INDEX_NODE_ID ->
+          addFormerIndexNode(state, operation.getAddFormerIndexNodeId());
       case OPERATION_NOT_SET -> throw new RefusalException("the request names no known operation");
     }
   }
@@ -158,6 +160,14 @@ public final class HistoryRules {
     removeFormerIndexNodes(state, nodeId -> nodeId == settings.getIndexNodeId());
   }
 
+  private static void addFormerIndexNode(ClusterState state, int nodeId) throws RefusalException {
+    requireCondition(
+        Histories.isUnlistedIndexNode(state.getHeader(), nodeId)
+            && state.findMember(nodeId) != null,
+        "node " + nodeId + " cannot become a former node of the index");
+    state.editHeader().getHistoryBuilder().addFormerIndexNodeIds(nodeId);
+  }
+
   private static void finishIndexCopy(ClusterState state, HistoryOperation.FinishIndexCopy copy)
       throws RefusalException {
     requireCondition(
@@ -178,7 +188,10 @@ public final class HistoryRules {
     }
   }
 
-  /** The acknowledged cursor stays, because the consumer has not learned of the gap yet. */
+  /**
+   * The acknowledged cursor does not advance, because the consumer has not learned of the gap yet.
+   * It goes back before the events that the consumer will discard, so that a restart repeats them.
+   */
   private static void openGap(
       ClusterState state, HistoryOperation.OpenGap request, ControlResponse.Builder response)
       throws RefusalException {
@@ -213,7 +226,11 @@ public final class HistoryRules {
       }
     }
     snapshotCheckpoint = Math.max(snapshotCheckpoint, checkpoint);
-    editConsumer(state, request.getConsumer())
+    EventConsumerRecord.Builder consumer = editConsumer(state, request.getConsumer());
+    if (gap.getCause() == Gap.Cause.RESTORED && consumer.getAcknowledgedCheckpoint() > checkpoint) {
+      consumer.setAcknowledgedCheckpoint(checkpoint);
+    }
+    consumer
         .setRetainedCheckpoint(checkpoint)
         .setGapCheckpoint(
             metadata.getFeatureLevel() >= GAP_CHECKPOINT_FEATURE_LEVEL ? snapshotCheckpoint : 0);

@@ -103,6 +103,15 @@ class IndexRecoveryTest {
       waitForIndex(cluster);
       waitUntil(() -> assertThat(formerFile).doesNotExist());
       assertServesEveryConsumer(cluster);
+
+      // As after a failover below feature level 5, only a node that is not listed has the history.
+      Path file = findIndexFile(0);
+      cluster.faults.killNodes(List.of(0, 1));
+      new SqliteDatabase(formerFile).replaceWith(new SqliteDatabase(file));
+      cluster.cluster.start();
+
+      waitUntil(() -> assertThat(formerFile).doesNotExist());
+      waitForIndex(cluster);
     }
   }
 

@@ -28,10 +28,13 @@ import io.tierflow.protocol.schema.SearchQuery;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -42,6 +45,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,6 +124,9 @@ public final class NodeHistory {
   /** The file that this node has as a former index node, until the present one has copied it. */
   private @Nullable Path formerFile;
 
+  /** The files that this node had at its start or has written since, until they are copied. */
+  private final Set<Path> ownFiles = new HashSet<>();
+
   private Future<?> writing = CompletableFuture.completedFuture(null);
   private volatile Supplier<String> stallSource = () -> "";
   private final IndexFreshness freshness =
@@ -143,6 +150,11 @@ public final class NodeHistory {
     this.source = new LocalEventSource(loop, core);
     this.service = new EventsService(source);
     SqliteDatabase.setLibraryDirectory(dataDirectory);
+    if (Files.isDirectory(directory)) {
+      try (Stream<Path> files = Files.list(directory)) {
+        files.forEach(ownFiles::add);
+      }
+    }
     core.addMetadataListener(this::onMetadata);
     core.setIndexStallSource(this::describeStall);
     searchCalls = core.getGateway().getSearchCalls();
@@ -237,6 +249,9 @@ public final class NodeHistory {
       scheduleProbe();
     }
     updateFormerFile(metadata);
+    if (hasNewCheckpoint) {
+      reportUnlistedFile(metadata);
+    }
     Assignment next = findAssignment(metadata);
     source.setDiskNearlyFull(
         metadata.getMembersList().stream().anyMatch(Member::getDiskNearlyFull));
@@ -250,6 +265,7 @@ public final class NodeHistory {
     writing.cancel(true);
     stallSource = () -> "";
     if (next != null) {
+      ownFiles.add(next.file());
       writers.execute(SqliteDatabase::loadLibrary);
     }
     if (next == null || next.sourceNodeId().isPresent()) {
@@ -290,7 +306,16 @@ public final class NodeHistory {
         && formerFile == null
         && history.getSettings().getIndexNodeId() != nodeId
         && metadata.getMembersList().stream().anyMatch(member -> member.getNodeId() == nodeId)) {
+      ownFiles.remove(previous);
       writers.execute(() -> deleteCopiedFile(previous));
+    }
+  }
+
+  /** Below feature level 5, the index left a node without a record, and so without its history. */
+  private void reportUnlistedFile(Metadata metadata) {
+    if (ownFiles.contains(getFile(metadata)) && Histories.isUnlistedIndexNode(metadata, nodeId)) {
+      source.submitOperation(
+          HistoryOperation.newBuilder().setAddFormerIndexNodeId(nodeId), _ -> {});
     }
   }
 
