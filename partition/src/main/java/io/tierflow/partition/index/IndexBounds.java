@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +54,29 @@ public final class IndexBounds {
   /** Changes under the monitor. A loop reads it without one. */
   private volatile int loadedEnd;
 
-  private int nextStalePosition;
+  private final Rotation staleRotation = new Rotation();
+  private final Rotation overdueRotation = new Rotation();
   private @Nullable List<Mutation> mutationsDuringScan;
+
+  private static final class Rotation {
+    private int nextPosition;
+
+    /** Returns -1 if none of {@code positions} is selected. */
+    int selectNext(BitSet positions, IntPredicate isSelected) {
+      int position = findSelected(positions, nextPosition, isSelected);
+      position = position < 0 ? findSelected(positions, 0, isSelected) : position;
+      nextPosition = position + 1;
+      return position;
+    }
+
+    private static int findSelected(BitSet positions, int start, IntPredicate isSelected) {
+      int position = positions.nextSetBit(start);
+      while (position >= 0 && !isSelected.test(position)) {
+        position = positions.nextSetBit(position + 1);
+      }
+      return position;
+    }
+  }
 
   public IndexBounds(KeyValueReader store) {
     this.store = store;
@@ -115,17 +139,38 @@ public final class IndexBounds {
 
   /** Raises the next stale bound, in rotation, by one seek. Blocks. */
   public void refreshStaleBound() {
+    refreshBound(staleRotation, _ -> true);
+  }
+
+  /**
+   * The same among the bounds of due tasks that precede {@code nowMillis}, whose slots a new leader
+   * would scan at once. Returns false if there is none.
+   */
+  public boolean refreshOverdueBound(long nowMillis) {
+    byte[] time = new byte[Long.BYTES];
+    KeyBuilder.writeLong(nowMillis, time, 0);
+    return refreshBound(overdueRotation, position -> isDueBefore(position, time));
+  }
+
+  private boolean refreshBound(Rotation rotation, IntPredicate isSelected) {
     synchronized (scanLock) {
       int position;
       synchronized (this) {
-        position = stalePositions.nextSetBit(nextStalePosition);
-        position = position < 0 ? stalePositions.nextSetBit(0) : position;
-        nextStalePosition = position + 1;
+        position = rotation.selectNext(stalePositions, isSelected);
       }
       if (position >= 0) {
         scanIndexes(position, position + 1);
       }
+      return position >= 0;
     }
+  }
+
+  private boolean isDueBefore(int position, byte[] time) {
+    byte[] bound = requireNonNull(findHead(position)).getLowerBound();
+    return RecordKind.DUE_TASK.isKindOf(UnsafeByteOperations.unsafeWrap(bound))
+        && Arrays.compareUnsigned(
+                bound, KeyBuilder.HEADER_BYTES, bound.length, time, 0, time.length)
+            < 0;
   }
 
   private boolean isLoaded(int endPosition) {

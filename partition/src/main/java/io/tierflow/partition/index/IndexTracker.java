@@ -6,7 +6,6 @@ import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.LoopContext;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -19,8 +18,14 @@ public final class IndexTracker {
   /** With about two seeks per slot, a node that holds all slots has loaded them in about 15 s. */
   private static final int LOADING_SEEKS_PER_STEP = 256;
 
-  /** A stale bound is still correct. It costs a new leader one seek, so this work can be slow. */
-  private static final int REFRESHING_SEEKS_PER_STEP = 8;
+  /**
+   * A stale bound is still correct, but an overdue one costs a new leader a seek at its start.
+   * Expiry leaves 14 of them per step, in consecutive slots and so usually in one group.
+   */
+  private static final int OVERDUE_SEEKS_PER_STEP = 16;
+
+  /** Most other stale bounds are those of busy indexes, which a new leader scans in any case. */
+  private static final int STALE_SEEKS_PER_STEP = 2;
 
   private final LoopContext context;
 
@@ -68,20 +73,26 @@ public final class IndexTracker {
       startStep(() -> loadBounds(loading));
       return;
     }
-    boundsByGroup.entrySet().stream()
-        .filter(entry -> entry.getValue().hasStaleBound())
-        .findFirst()
-        .ifPresent(this::startRefresh);
+    List<Integer> staleGroupIds =
+        boundsByGroup.keySet().stream().filter(id -> getBounds(id).hasStaleBound()).toList();
+    if (!staleGroupIds.isEmpty()) {
+      List<IndexBounds> stale = staleGroupIds.stream().map(this::getBounds).toList();
+      long nowMillis = context.loop().getWallClockMillis();
+      boundsByGroup.putLast(staleGroupIds.getFirst(), stale.getFirst());
+      startStep(() -> refreshBounds(stale, nowMillis));
+    }
   }
 
-  private void startRefresh(Map.Entry<Integer, IndexBounds> group) {
-    IndexBounds bounds = group.getValue();
-    boundsByGroup.putLast(group.getKey(), bounds);
-    startStep(() -> {
-      for (int count = 0; count < REFRESHING_SEEKS_PER_STEP; count++) {
-        bounds.refreshStaleBound();
+  private static void refreshBounds(List<IndexBounds> stale, long nowMillis) {
+    int seekCount = 0;
+    for (IndexBounds bounds : stale) {
+      while (seekCount < OVERDUE_SEEKS_PER_STEP && bounds.refreshOverdueBound(nowMillis)) {
+        seekCount++;
       }
-    });
+    }
+    for (int count = 0; count < STALE_SEEKS_PER_STEP; count++) {
+      stale.getFirst().refreshStaleBound();
+    }
   }
 
   private static void loadBounds(List<IndexBounds> loading) {

@@ -3,6 +3,7 @@ package io.tierflow.partition.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
@@ -10,7 +11,12 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +48,7 @@ class IndexBoundsTest {
         switch (random.nextInt(12)) {
           case 0 -> bounds.loadNextIndexes();
           case 1 -> bounds.refreshStaleBound();
+          case 3 -> bounds.refreshOverdueBound((long) random.nextInt(keyCount) << 56);
           case 2 -> checkLowerBounds(replica, SLOTS[random.nextInt(1 + step / 100)], seed);
           default -> writeRandomly.run();
         }
@@ -81,6 +88,52 @@ class IndexBoundsTest {
         .containsExactly(createKey(5, LEASE, 7), createKey(5, DUE_TASK, 51));
     assertThat(bounds.findLowerBounds(1_023)).containsExactly(createKey(1_023, DUE_TASK, 51));
     assertThat(replica.scanCount).isEqualTo(1);
+  }
+
+  @Test
+  void boundsKeepUpWithExpiryBesideCancelledTimers() {
+    Scheduler scheduler = new Scheduler(1);
+    SimulatedProcess process = new SimulatedProcess(scheduler, 0);
+    LoopContext context =
+        process.createLoopContext(new SimulatedNetwork(scheduler).attachProcess(process));
+    IndexTracker tracker = new IndexTracker(context);
+    long expiredMillis = context.loop().getWallClockMillis() - 1_000;
+    long timerMillis = expiredMillis + 86_400_000;
+    List<Replica> replicas = List.of(new Replica(), new Replica(), new Replica());
+    for (Replica replica : replicas) {
+      replica.bounds = tracker.trackStore(replicas.indexOf(replica), replica);
+      replica.bounds.loadNextIndexes();
+      for (int slot = 0; slot < 700; slot++) {
+        for (int number = 0; number < 10; number++) {
+          replica.write(createPut(createDueKey(slot, timerMillis + number), 0));
+        }
+        ByteString firstKey = createDueKey(slot, timerMillis);
+        replica.write(Mutation.newBuilder().setKey(firstKey).build());
+      }
+    }
+    Replica expiring = replicas.getFirst();
+
+    // Expiry passes over all slots in 120 s.
+    for (int slot = 0; slot < 700; slot++) {
+      ByteString key = createDueKey(slot, expiredMillis);
+      expiring.write(createPut(key, 0));
+      expiring.write(Mutation.newBuilder().setKey(key).build());
+      if (slot % 14 == 13) {
+        process.runTask(tracker::onTick);
+        scheduler.runFor(Duration.ofMillis(100));
+      }
+    }
+
+    for (int slot = 0; slot < 700; slot++) {
+      assertThat(expiring.bounds.findLowerBounds(slot))
+          .containsExactly(createDueKey(slot, timerMillis + 1));
+    }
+    // One seek per expired slot, and two per step for all cancelled timers.
+    assertThat(replicas.stream().mapToInt(replica -> replica.scanCount).sum()).isLessThan(810);
+  }
+
+  private static ByteString createDueKey(int slot, long dueMillis) {
+    return RecordKind.DUE_TASK.startKey(slot).addLong(dueMillis).build();
   }
 
   private static void checkLowerBounds(Replica replica, int slot, long seed) {
