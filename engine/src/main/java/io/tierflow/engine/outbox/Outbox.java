@@ -216,7 +216,9 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   public void onSlotProbed(int slot, @Nullable ByteString lowerBound) {
     unprobedSlots.clear(slot);
     if (lowerBound != null) {
-      markUnscanned(Target.UNKNOWN, slot, 0);
+      UnscannedSlot unscanned = markUnscanned(Target.UNKNOWN, slot, 0);
+      // Calls wait for this scan, and a busy slot has many tombstones below the bound.
+      unscanned.range = new KeyRange(lowerBound, unscanned.range.end());
     }
   }
 
@@ -376,7 +378,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return timeouts.getFirstTimeoutMillis(host.getRoutedPartitionId(entry.targetSlot));
   }
 
-  private void markUnscanned(Target target, int slot, long boundMillis) {
+  private UnscannedSlot markUnscanned(Target target, int slot, long boundMillis) {
     Map<Integer, UnscannedSlot> queue =
         scanQueues.computeIfAbsent(target, _ -> new LinkedHashMap<>());
     boolean isKnown = queue.containsKey(slot);
@@ -384,6 +386,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     unscanned.needsAnotherPass = isKnown;
     unscanned.purgeBoundMillis = Math.min(unscanned.purgeBoundMillis, boundMillis);
     decreasePurgeBound(slot, boundMillis);
+    return unscanned;
   }
 
   private void resendDueEntries() {
