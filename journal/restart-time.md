@@ -25,10 +25,10 @@ The last row was the surprise. The logs showed every replica admitted after 1.8 
 ## Changes
 
 1. **A replay is no backlog.** See the bug.
-2. **The heap's pages are mapped half a second after the start**, with `MADV_POPULATE_WRITE`. `java -version` took 0.35, 0.68, 1.00 and 1.49 s with `AlwaysPreTouch`, and 0.28 to 0.45 s without: the host must first supply the pages.
+2. **The heap's pages are mapped by the warm-up**, which begins once the node's groups have leaders, with `MADV_POPULATE_WRITE`. `java -version` took 0.35, 0.68, 1.00 and 1.49 s with `AlwaysPreTouch`, and 0.28 to 0.45 s without: the host must first supply the pages.
    Touching them from Java would crash if a user's options let G1 uncommit a region. Leaving them to their first use would put the faults of a promotion into a pause.
 3. **Four threads scan the log's segments, beside the store's opening.** One thread applies their record headers in order. This replaces the prefetcher, which copied each byte once more. A node with a sole replica had read the log twice.
-4. **Libraries that need no setting load beside the command line**, and the console's files and the metrics beside the disk. The BPMN compiler's warm-up waits for the same half second as the heap.
+4. **Libraries that need no setting load beside the command line**, and the console's files and the metrics beside the disk. The BPMN compiler's warm-up waits for half a second.
 5. **The container image includes the cache**, local clusters use it, and a node without one logs that.
 
 Changes 3 and 4 were timed only by their rows above.

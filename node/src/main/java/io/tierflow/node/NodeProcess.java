@@ -52,8 +52,8 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long CLIENT_DRAIN_TIMEOUT_MILLIS = 2000;
 
-  /** Until then, the node's admission needs the cores and the lock of the address space. */
-  private static final long PREPARATION_DELAY_NANOS = 500_000_000;
+  /** Until then, the node's admission needs the cores. */
+  private static final long COMPILER_WARM_UP_DELAY_NANOS = 500_000_000;
 
   /** What is built while the disk is opened. */
   private record DisklessParts(EventMetrics events, List<HttpRoute> consoleRoutes) {
@@ -164,12 +164,11 @@ public final class NodeProcess {
     new LogMonitor(context, core, diskMonitor, directory.getLogStorage()).updateLog();
     monitoring.sampleNode();
     core.startBalancingWorkers(monitoring::isReady);
-    context.loop().schedule(PREPARATION_DELAY_NANOS, this::prepareForLoad);
-  }
-
-  private void prepareForLoad() {
-    threads.deploymentPool.execute(BpmnCompiler::warmUpCompiler);
-    StartupPreloader.THREAD_PER_TASK.execute(HeapPages::mapPages);
+    context
+        .loop()
+        .schedule(
+            COMPILER_WARM_UP_DELAY_NANOS,
+            () -> threads.deploymentPool.execute(BpmnCompiler::warmUpCompiler));
   }
 
   private void raiseFileVersions(KnownProcessFile knownProcesses, int featureLevel) {

@@ -125,7 +125,8 @@ public final class WarmUp {
                       || local.replicas().stream().anyMatch(WarmUp::isAwaited));
           if (isAwaited && core.isWarmingUp()) {
             loop.schedule(COLD_POLL_NANOS, this::startOnceGroupsAreLed);
-          } else if (cancelled.getCount() > 0) {
+          } else {
+            Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::mapPages);
             Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
           }
         });
@@ -140,6 +141,11 @@ public final class WarmUp {
   private void runWarmUp(Metadata metadata) {
     long startNanos = System.nanoTime();
     try {
+      // A node that already leads needs this as much as any other.
+      ClassInitializer.initializeClasses();
+      if (cancelled.getCount() == 0) {
+        return;
+      }
       deleteDirectory();
       compileDeployments(metadata.getDeploymentsList());
       long callCount = runSyntheticLoadIfSpace();
@@ -148,7 +154,11 @@ public final class WarmUp {
           "Warmed up with {} synthetic calls in {} ms",
           callCount,
           Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-    } catch (IOException | InterruptedException | InvalidModelException | RuntimeException e) {
+    } catch (IOException
+        | ClassNotFoundException
+        | InterruptedException
+        | InvalidModelException
+        | RuntimeException e) {
       LOG.warn("The warm-up failed, so the first requests will be slow", e);
     } finally {
       isFinished = true;

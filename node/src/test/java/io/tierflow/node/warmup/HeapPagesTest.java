@@ -1,8 +1,8 @@
-package io.tierflow.node;
+package io.tierflow.node.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.node.HeapPages.Mapping;
+import io.tierflow.node.warmup.HeapPages.Mapping;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

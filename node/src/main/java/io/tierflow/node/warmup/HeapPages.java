@@ -1,4 +1,4 @@
-package io.tierflow.node;
+package io.tierflow.node.warmup;
 
 import io.tierflow.storage.disk.Libc;
 import java.io.IOException;
