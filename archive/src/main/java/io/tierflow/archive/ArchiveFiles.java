@@ -272,7 +272,7 @@ public final class ArchiveFiles extends DataFiles {
       try {
         ArchiveRecord record = readRecord(middle);
         if (isChainedFrom(record.getStartSequence(), base.getArchiveSequence())
-            && record.getCut().getCutMillis() <= maxCutMillis) {
+            && Manifests.computeLatestMillis(record.getCut()) <= maxCutMillis) {
           last = record;
           low = middle + 1;
           continue;

@@ -60,6 +60,17 @@ public final class Manifests {
         : Math.clamp(controlMillis, times.getMin(), times.getMax());
   }
 
+  /**
+   * Returns the time of the cut by the clocks, if a partition's time was behind those. Nothing
+   * shows which of the two was right, so a limit on the time must hold for both.
+   */
+  public static long computeLatestMillis(BackupManifest cut) {
+    return cut.getPartitionsList().stream()
+        .filter(part -> part.getHeader().getLagMillis() > 0)
+        .mapToLong(part -> part.getNextTimeMillis() + part.getHeader().getLagMillis())
+        .reduce(cut.getCutMillis(), Math::max);
+  }
+
   public static OptionalInt findMissingSlot(BackupManifest manifest) {
     return new SlotSources(manifest).findMissingSlot();
   }

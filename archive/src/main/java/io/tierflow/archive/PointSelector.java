@@ -52,7 +52,7 @@ final class PointSelector {
 
   RestorePoint selectPointOf(BackupId id) throws IOException {
     BackupManifest base = repository.getBackup(id).readManifest();
-    if (base.getCutMillis() > limitMillis) {
+    if (Manifests.computeLatestMillis(base) > limitMillis) {
       throw createNoPointProblem(List.of(id));
     }
     return continueBackup(id, base);
@@ -103,7 +103,7 @@ final class PointSelector {
       if (base == null && id.getStartMillis() <= limitMillis) {
         base = repository.getBackup(id).readManifest();
       }
-      if (base == null || base.getCutMillis() > limitMillis) {
+      if (base == null || Manifests.computeLatestMillis(base) > limitMillis) {
         continue;
       }
       RestorePoint point = continueBackup(id, base);
@@ -127,7 +127,7 @@ final class PointSelector {
           id.checkpoint() < newest.base().getCheckpoint()
               ? repository.getBackup(id).findValidManifest()
               : null;
-      if (base != null && base.getCutMillis() <= limitMillis) {
+      if (base != null && Manifests.computeLatestMillis(base) <= limitMillis) {
         RestorePoint point = continueIfIntact(archive, base, sequences);
         latest = point.getCut().getCutMillis() > latest.getCut().getCutMillis() ? point : latest;
       }

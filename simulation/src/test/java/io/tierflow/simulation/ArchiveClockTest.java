@@ -8,7 +8,6 @@ import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Standby;
 import io.tierflow.protocol.schema.VersionRange;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
@@ -64,7 +63,6 @@ class ArchiveClockTest {
 
   /** The partitions' calendar time ignores the step for 10 minutes, and so do the points. */
   @Test
-  @ExpectedFailure(message = "the value at the selected time")
   void timeSelectsNoLaterWorkAfterAnUnverifiedCorrectionOfALateClock() {
     Scenario scenario = new Scenario(1, ONE_NODE);
     scenario.cluster.expectUnverifiedClocks();
@@ -85,6 +83,22 @@ class ArchiveClockTest {
     assertThat(readValue(archive.backups, instanceKey))
         .as("the value at the selected time")
         .isEqualTo(1);
+  }
+
+  @Test
+  void timeSelectsItsPointAfterTheEndOfAnIgnoredStep() {
+    Scenario scenario = new Scenario(1, ONE_NODE);
+    scenario.cluster.expectUnverifiedClocks();
+    List<Machine> machines = scenario.cluster.getMachines();
+    ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
+    restartWithSkew(machines, TWO_DAYS_MILLIS);
+    scenario.runForMillis(30_000);
+    restartWithSkew(machines, 0);
+    archive.waitForPoint();
+    long pointMillis = archive.waitForPoint().getCut().getCutMillis();
+    archive.waitForPoint();
+
+    assertThat(archive.restoreInto(ONE_NODE, pointMillis).getCutMillis()).isEqualTo(pointMillis);
   }
 
   @Test

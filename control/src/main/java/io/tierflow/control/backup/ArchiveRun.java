@@ -333,23 +333,22 @@ final class ArchiveRun {
               partById.putIfAbsent(
                   part.getPartitionId(), part.toBuilder().clearOwnedLogs().build()));
     }
-    long cutMillis =
-        Manifests.computeCutMillis(current.description.getCutMillis(), current.partById.values());
+    BackupManifest.Builder cut =
+        current.description.toBuilder().addAllPartitions(partById.values());
+    cut.setCutMillis(Manifests.computeCutMillis(cut.getCutMillis(), current.partById.values()));
     if (last != null) {
       // A restore searches the times in order, between the steps of the clocks.
       long lastMillis = last.getCut().getCutMillis();
-      boolean isStep = cutMillis < lastMillis - CLOCK_SKEW_MILLIS;
-      cutMillis = isStep ? cutMillis : Math.max(cutMillis, lastMillis);
-      if (current.description.getFeatureLevel() >= TIME_STEP_LEVEL) {
+      boolean isStep = cut.getCutMillis() < lastMillis - CLOCK_SKEW_MILLIS;
+      cut.setCutMillis(isStep ? cut.getCutMillis() : Math.max(cut.getCutMillis(), lastMillis));
+      isStep |=
+          Manifests.computeLatestMillis(cut.build())
+              < Manifests.computeLatestMillis(last.getCut()) - CLOCK_SKEW_MILLIS;
+      if (cut.getFeatureLevel() >= TIME_STEP_LEVEL) {
         record.setTimeStepSequence(isStep ? record.getSequence() : last.getTimeStepSequence());
       }
     }
-    return record
-        .setCut(
-            current.description.toBuilder()
-                .setCutMillis(cutMillis)
-                .addAllPartitions(partById.values()))
-        .build();
+    return record.setCut(cut).build();
   }
 
   /** A partition has delivered the cut, so its deployments have committed. */
