@@ -12,8 +12,7 @@ The poll gets its job again if it has time left, and fails with `UNAVAILABLE` ot
 
 **Option that lost.** Marking the poll as having missed a job, as an expired lease does. A poll with time left would then accept a part of its jobs as all of them.
 
-**What remains.** To a poll on another node, a job counts as taken from its assignment to a gathering poll, even if that poll later fails.
-`pollIsNotToldThatNoJobExistsWhileAPollOnAnotherNodeMayReturnIt` is expected to fail. Without that report, two gathering polls would each wait for the other until their time ends.
+To a poll on another node, such a job still counted as taken, until [a later fix](gathered-job-is-denied.md).
 
 **Cost.** None.
 

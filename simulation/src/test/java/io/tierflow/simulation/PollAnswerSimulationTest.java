@@ -11,7 +11,6 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -169,7 +168,6 @@ class PollAnswerSimulationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "answers of both polls")
   void pollIsNotToldThatNoJobExistsWhileAPollOnAnotherNodeMayReturnIt() {
     scenario = new Scenario(1, 5, 2);
     scenario.disableRelays();

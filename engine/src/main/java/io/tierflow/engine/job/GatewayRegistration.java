@@ -28,6 +28,7 @@ final class GatewayRegistration {
   long demandSequence;
   long syncRequestSequence;
   long settledEventSequence;
+  long gatheredEventSequence;
   long refreshedAtMillis;
   private long refreshIntervalMillis;
 
@@ -60,6 +61,7 @@ final class GatewayRegistration {
     }
     receivedBytes = demand.getReceivedBytes();
     settledEventSequence = demand.getSettledEventSequence();
+    gatheredEventSequence = demand.getGatheredEventSequence();
     refreshedAtMillis = host.getMonotonicMillis();
     refreshIntervalMillis = demand.getRefreshIntervalMillis();
     recordContact();

@@ -219,8 +219,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
       return;
     }
     boolean hasSettledLeases =
-        registration.hasUnsettledLeases()
-            && demand.getSettledEventSequence() > registration.settledEventSequence;
+        demand.getGatheredEventSequence() != registration.gatheredEventSequence
+            || (registration.hasUnsettledLeases()
+                && demand.getSettledEventSequence() > registration.settledEventSequence);
     registration.recordDemand(demand);
     replaceConsumers(registration, demand.getSubscriptionsList());
     registration

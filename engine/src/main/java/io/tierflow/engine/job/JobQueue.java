@@ -90,7 +90,7 @@ final class JobQueue {
     consumer.isAttached = true;
     consumers.add(consumer);
     selector.addConsumer(consumer);
-    lastPushes.values().removeIf(LeaseReceipt::isSettled);
+    lastPushes.values().removeIf(receipt -> receipt.isSettled() && !receipt.isGathered());
     hasMixChanged = true;
   }
 
@@ -296,7 +296,10 @@ final class JobQueue {
     long previousSequence = asking.returnWait.getSettledSequence();
     asking
         .returnWait
-        .advanceRounds(asking.registration.syncRequestSequence, lastPushes.values())
+        .advanceRounds(
+            asking.registration.syncRequestSequence,
+            lastPushes.values(),
+            !asking.subscription.getIsGathering())
         .forEach(receipt -> pingGateway(receipt.registration));
     if (asking.returnWait.getSettledSequence() > previousSequence) {
       asking.reportEmptyBacklog(slots);

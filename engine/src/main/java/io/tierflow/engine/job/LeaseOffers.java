@@ -98,7 +98,7 @@ final class LeaseOffers {
     boolean isSettled =
         !isNextPassRequired && !isRunningPassRequired && absentDeadlinesMillis.isEmpty();
     for (GatewayRegistration registration : registrations.values()) {
-      if (registration.lastOffer != null && registration.lastOffer.mayReturnJob()) {
+      if (registration.lastOffer != null && registration.lastOffer.mayReturnJob(false)) {
         registration.events.addPing();
         isSettled = false;
       }

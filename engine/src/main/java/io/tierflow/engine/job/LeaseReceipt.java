@@ -15,8 +15,14 @@ final class LeaseReceipt {
     return eventSequence <= registration.settledEventSequence;
   }
 
+  /** Whether a poll that is still gathering may hold one of the leases. */
+  boolean isGathered() {
+    return registration.gatheredEventSequence != 0
+        && registration.gatheredEventSequence <= eventSequence;
+  }
+
   /** The jobs that were sent to a failed gateway count as delivered. */
-  boolean mayReturnJob() {
-    return !isSettled() && !registration.hasFailed();
+  boolean mayReturnJob(boolean includesGathered) {
+    return (!isSettled() || (includesGathered && isGathered())) && !registration.hasFailed();
   }
 }

@@ -37,14 +37,16 @@ final class ReturnWait {
    *
    * @param sequence the newest demand that may have a new poll
    * @param lastPushes the last push of the job type to each gateway
+   * @param includesGathered whether to wait for the jobs that other polls have gathered
    */
-  List<LeaseReceipt> advanceRounds(long sequence, Collection<LeaseReceipt> lastPushes) {
+  List<LeaseReceipt> advanceRounds(
+      long sequence, Collection<LeaseReceipt> lastPushes, boolean includesGathered) {
     while (settledSequence < sequence) {
       if (receipts.isEmpty()) {
         roundSequence = sequence;
         receipts.addAll(lastPushes);
       }
-      receipts.removeIf(receipt -> !receipt.mayReturnJob());
+      receipts.removeIf(receipt -> !receipt.mayReturnJob(includesGathered));
       if (!receipts.isEmpty()) {
         break;
       }

@@ -39,6 +39,11 @@ final class JobRouting implements JobHost {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return context.causalContext.getFeatureLevel();
+  }
+
+  @Override
   public EventLoop.Timer scheduleTask(long delayNanos, Runnable task) {
     return context.scheduleTask(delayNanos, task);
   }

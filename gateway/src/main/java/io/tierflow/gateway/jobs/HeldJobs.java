@@ -165,9 +165,13 @@ final class HeldJobs {
     return taken;
   }
 
-  /** Call when {@code worker} will take all held jobs. Other polls then need not wait for them. */
-  void settleJobs(Worker worker) {
-    jobs.forEach(held -> settleJob(held, worker));
+  /**
+   * Call when {@code worker} will take all held jobs. Polls that hold others then need not wait.
+   */
+  void gatherJobs(Worker worker) {
+    if (!worker.receiver.defersSettlement()) {
+      jobs.forEach(held -> ledger.gatherLease(held.job().getLease(), held.credit().session));
+    }
   }
 
   private void settleJob(HeldJob held, Worker worker) {

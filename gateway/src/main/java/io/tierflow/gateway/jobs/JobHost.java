@@ -25,6 +25,8 @@ public interface JobHost {
 
   long getNanos();
 
+  int getFeatureLevel();
+
   EventLoop.Timer scheduleTask(long delayNanos, Runnable task);
 
   EarliestTimer createTimer(Runnable action);

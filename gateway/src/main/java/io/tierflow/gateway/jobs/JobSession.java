@@ -75,6 +75,9 @@ final class JobSession {
   /** The number of unsettled leases by the sequence of their event. Each registration has a map. */
   private NavigableMap<Long, Integer> unsettledCounts = new TreeMap<>();
 
+  /** The same for the leases that count as settled, although their poll is still gathering. */
+  private NavigableMap<Long, Integer> gatheredCounts = new TreeMap<>();
+
   /** Like {@link #syncedSequence}, but of any registration. */
   private long lastConfirmedSequence;
 
@@ -122,7 +125,8 @@ final class JobSession {
 
   /** Returns whether the engine waits for a demand, or will have to ask for one. */
   boolean owesDemand() {
-    return (isPinged || !unsettledCounts.isEmpty()) && !link.isRetired();
+    return (isPinged || !unsettledCounts.isEmpty() || !gatheredCounts.isEmpty())
+        && !link.isRetired();
   }
 
   void recordPing(long nowNanos) {
@@ -133,8 +137,16 @@ final class JobSession {
 
   /** Counts a lease of the last accepted event as unsettled, until the result is run. */
   Runnable trackLease() {
-    NavigableMap<Long, Integer> counts = unsettledCounts;
-    long sequence = eventSequence;
+    return countLease(unsettledCounts, eventSequence);
+  }
+
+  /** Counts an unsettled lease, or one of the last event, as gathered until the result is run. */
+  Runnable trackGatheredLease() {
+    return countLease(
+        gatheredCounts, unsettledCounts.isEmpty() ? eventSequence : unsettledCounts.firstKey());
+  }
+
+  private static Runnable countLease(NavigableMap<Long, Integer> counts, long sequence) {
     counts.merge(sequence, 1, Integer::sum);
     return () -> counts.computeIfPresent(sequence, (_, count) -> count > 1 ? count - 1 : null);
   }
@@ -177,6 +189,7 @@ final class JobSession {
     syncedNanos = nowNanos;
     creditBySubscriptionId.clear();
     unsettledCounts = new TreeMap<>();
+    gatheredCounts = new TreeMap<>();
     requestUpdate(true);
     return true;
   }
@@ -202,6 +215,7 @@ final class JobSession {
             .setReceivedBytes(receivedBytes)
             .setSettledEventSequence(
                 unsettledCounts.isEmpty() ? eventSequence : unsettledCounts.firstKey() - 1)
+            .setGatheredEventSequence(gatheredCounts.isEmpty() ? 0 : gatheredCounts.firstKey())
             .setRequestSync(needsSync);
     for (Subscription subscription : subscriptions) {
       demand.addSubscriptions(subscription.createJobSubscription(getCredit(subscription)));

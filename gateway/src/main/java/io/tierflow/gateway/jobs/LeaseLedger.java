@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles each lease once: a lease that may have reached a worker is never returned, and one that
@@ -19,6 +20,8 @@ import java.util.TreeSet;
  * or below an evicted deadline is left to expire.
  */
 final class LeaseLedger {
+  static final int GATHERING_FEATURE_LEVEL = 5;
+
   private record Entry(long deadlineMillis, long jobKey, long leaseId) {
     Entry(Lease lease) {
       this(lease.getDeadlineMillis(), lease.getJobKey(), lease.getLeaseId());
@@ -43,6 +46,9 @@ final class LeaseLedger {
 
   /** The leases that are held for a worker or being returned, with what to run when that ends. */
   private final Map<Entry, List<Runnable>> unsettled = new HashMap<>();
+
+  /** The leases that a poll has gathered, with what to run when they are delivered or returned. */
+  private final Map<Entry, List<Runnable>> gathered = new HashMap<>();
 
   /** The highest deadline of an evicted received lease. Offers up to it are ignored. */
   private long receivedWatermarkMillis;
@@ -78,10 +84,22 @@ final class LeaseLedger {
 
   /** If {@code lease} is unsettled, {@code session} reports its last event as unsettled too. */
   void trackLease(Lease lease, JobSession session) {
-    List<Runnable> listeners = unsettled.get(new Entry(lease));
+    Entry entry = new Entry(lease);
+    List<Runnable> listeners = unsettled.get(entry);
     if (listeners != null) {
       listeners.add(session.trackLease());
+    } else if (gathered.containsKey(entry)) {
+      gathered.get(entry).add(session.trackGatheredLease());
     }
+  }
+
+  /** Call when a poll will take {@code lease} once it has gathered its other jobs. */
+  void gatherLease(Lease lease, JobSession session) {
+    Entry entry = new Entry(lease);
+    if (unsettled.containsKey(entry) && host.getFeatureLevel() >= GATHERING_FEATURE_LEVEL) {
+      gathered.put(entry, new ArrayList<>(List.of(session.trackGatheredLease())));
+    }
+    runListeners(unsettled.remove(entry));
   }
 
   boolean isSettled(Lease lease) {
@@ -100,7 +118,12 @@ final class LeaseLedger {
 
   /** Call when {@code lease} has been assigned to a worker. */
   void settleLease(Lease lease) {
-    List<Runnable> listeners = unsettled.remove(new Entry(lease));
+    Entry entry = new Entry(lease);
+    runListeners(unsettled.remove(entry));
+    runListeners(gathered.remove(entry));
+  }
+
+  private static void runListeners(@Nullable List<Runnable> listeners) {
     if (listeners != null) {
       listeners.forEach(Runnable::run);
     }

@@ -77,7 +77,10 @@ final class Subscription {
   /** The unanswered returns of leases that were reported as assigned to a worker. */
   private int unexpectedReturnCount;
 
-  /** The first demand after the last such return. */
+  /** See {@link JobSubscription#getIsGathering}. */
+  private boolean isGathering;
+
+  /** The first demand after the last such return, or after the last gathering. */
   private long minEvidenceSequence;
 
   /** Set from a job that does not fit beside the held ones, until a worker takes those. */
@@ -110,6 +113,7 @@ final class Subscription {
         .setMix(localMix)
         .setHasShortPoll(!shortPolls.isEmpty() || isBacklogCheckRunning())
         .setMaxPayloadBytes(maxPayloadBytes)
+        .setIsGathering(isGathering)
         .build();
   }
 
@@ -309,7 +313,8 @@ final class Subscription {
       }
       long gatherNanos = worker.getGatherNanos() - heldJobs.getOldestHoldNanos();
       if (gatherNanos > 0) {
-        heldJobs.settleJobs(worker);
+        heldJobs.gatherJobs(worker);
+        beginGathering();
         deadlineTimer.runWithin(gatherNanos);
         return;
       }
@@ -318,12 +323,30 @@ final class Subscription {
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
     // If this node were killed, a held job would wait for its timeout.
     heldJobs.returnAllJobs();
+    endGathering();
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
     while (isBacklogCheckRunning() && hasEvidence(unconfirmedPolls.getFirst())) {
       unconfirmedPolls.removeFirst().recordEmptyBacklog();
     }
+  }
+
+  private void beginGathering() {
+    if (!isGathering
+        && !shortPolls.isEmpty()
+        && host.getFeatureLevel() >= LeaseLedger.GATHERING_FEATURE_LEVEL) {
+      isGathering = true;
+      broker.requestDemands();
+    }
+  }
+
+  /** The evidence so far may ignore the jobs that other nodes' polls have gathered. */
+  private void endGathering() {
+    if (isGathering && !(shortPolls.isEmpty() && unconfirmedPolls.isEmpty())) {
+      minEvidenceSequence = broker.requestSync();
+    }
+    isGathering = false;
   }
 
   /** The count spares a visit of every partition for each partition's answer. */
