@@ -54,5 +54,5 @@ Transactions, reads and puts are unchanged. The likely cause, not profiled, is t
 
 ## What remains
 
-- [A loop repeats a past date 50 times](bugs/repeated-past-date-misses-message.md) at one logical time.
+- [A cycle of gateways repeats a past date 50 times](bugs/repeated-past-date-misses-message.md) at one logical time.
 - A message for an existing wait still follows a deadline that fires while its delivery is delayed. Its publication is unanswered until then.

@@ -1,29 +1,44 @@
-# A message without a TTL misses the wait behind an overdue timer (open)
+# A message without a TTL missed the wait behind an overdue timer
 
 **Found by** an independent test of 0.4.0. It was [known](publication-overtakes-timer.md) before.
 
 **Symptom.** The leader of 20 instances paused just before their timers were due. Messages with TTL 0 for keys in another partition were acknowledged 1 s later, and all 20 instances waited for ever.
 
-**Cause.** The key's slot cannot know that an unavailable partition has an overdue timer whose step will compute this key. Its state and inputs are the same as if the instance did not exist. It has three choices.
+**Cause.** The key's slot cannot know that an unavailable partition has an overdue timer whose step will compute this key. Its state and inputs are the same as if the instance did not exist. Without further knowledge it has three choices.
 
 | Choice | Outcome |
 | --- | --- |
 | Wait for all partitions | [Built earlier](publication-overtakes-timer.md#messages). One partition without a leader stops every such publication, and TTL 0 is the default of REST |
 | Answer, and keep the message for a wait whose timer was due 500 ms before | Built now, in the commit "Begin waits at committed times, and order a root instance's messages". The case passes, but seed 156 of 300 of `HeldEffectSimulationTest.passesSeeds` fails |
-| **Answer, and drop it** | The history is valid: the publication precedes a late timer. The message is lost to that wait |
+| Answer, and drop it | The history is valid: the publication precedes a late timer. The message is lost to that wait |
 
 **Why keeping it cannot be repaired.** In seed 156, the message was acknowledged, and a search by key then found no waiting instance. The instance later took the message and waited for that key again.
 A message without a TTL takes effect before its answer, so the search should have found that second wait. No order of the calls explains both.
 The second wait can have any key, so every search and correlation in the cluster would have to wait for the unavailable partition, which is the first choice again.
 
-So without knowing the key in advance, a fix must either stop calls in healthy partitions, or give up the promise that later calls see all waits of an acknowledged step. The attempt is reverted.
+So without knowing the key in advance, a fix must either stop calls in healthy partitions, or give up the promise that later calls see all waits of an acknowledged step. That attempt is reverted.
 
-**Test.** `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins` is expected to fail.
+**Fix: announce the key.** An independent test objected that the instance's partition was available when it started the timer.
+`NextMessageWaits` now lists the messages that a timer's step can reach, and the timer's start evaluates their names and keys. For each key other than the placement key, the timer subscribes to a reserved channel of that name and key, with its due time as the start of the wait.
+A publication without a TTL is held while that channel's first subscriber is due. The close of a subscription already leaves only once the step's own waits are registered.
 
-**Left to try.** An independent test objected to the conclusion. It holds only for a key that cannot be known in advance, and the instance's partition was available when it armed the timer. This proposal is not built:
+| Option | Outcome |
+| --- | --- |
+| Run the timer's step as a trial, after each change of its instance | Not built. It also finds computed keys. But a transaction has no savepoint, so the trial would follow the answer and leave a gap, and it doubles the work of each input |
+| The signal barrier, only for names that can follow a timer | Not built. It is exact, but one partition without a leader stops all keys of such a name, and a loop over a wait with a timeout is such a model |
+| Hold the timer's start until its announcements are registered | Built first. It leaves no gap after the answer, but an instance that only waits for a timer then stops with the key's partition: a case each of `PurgeBoundTest` and `SignalAfterTimerTest` failed |
+| **Evaluate the keys at the timer's start, and wait for nothing** | Chosen |
 
-- When a timer is armed, or an input changes the instance, evaluate the timer's step as a trial. Register the name, key and due time in each key's slot, under the subscription barrier.
-- A publication without a TTL waits only for an overdue registration of its own name and key, as it does for a subscriber in an unavailable partition. That partition's variables cannot change meanwhile.
-- If the trial reads the clock, a random number or another slot's buffered messages, register only the name, with all partitions; for a computed name, all names. Only this fallback delays unrelated keys.
+**Cost.** Each start of such a timer evaluates those keys, and a publication without a TTL looks for one more channel. For another key, the timer costs an open and a close.
+The placement key costs no command, and neither does a loop back to the wait that the timer interrupts. A wrong guess only delays a publication until the timer has fired.
 
-It would cost one cross-slot command per such timer and change of key.
+**Open.** The wait is not announced if:
+
+- the step computes its name or key, or its variables change after the timer's start;
+- it is in a called or calling process, behind a buffered message, or in an instance that a timer starts;
+- the outage begins while the announcement is on its way;
+- the timer began below feature level 5, or before a migration.
+
+The channel's queue also sorts only within 16 subscribers of either end, so among more timers of one key with mixed durations, one can count as due later.
+
+**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`. `publicationWaitsForATimerWhoseStepComputesTheKey` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The second firing of an event at one logical time counted as an endless cycle, and advanced the clock to the real time.
 
-**Fix.** An event repeats 50 times at one logical time. Only then does each further repetition advance the clock. This is a partial fix: a longer loop over past dates still misses the message, and has an expected failure.
+**Fix.** An event repeats 50 times at one logical time. Only then does each further repetition advance the clock.
 
 Some bound must remain for a cycle of gateways. No rule can tell whether it ends, and while it keeps its logical time, it holds the purge of the whole cluster and the signals that its process catches.
 
@@ -15,9 +15,17 @@ Some bound must remain for a cycle of gateways. No rule can tell whether it ends
 | 100 | A loop over a throw event held the watermark for over 5 s (`PurgeBoundTest`) |
 | 50 or 32, one repetition per tick | A loop over `PT0S` delayed a signal by 1.1 s (`SignalAfterTimerTest`) |
 | **50, without waiting for a tick** | Both pass |
-| None for a multi-instance, which is finite | Not built. The calls of an instance with 100,000 items, and the signals that it catches, would wait for all of them. It needs one time for the order of inputs and another for waits |
+| None for a multi-instance, which is finite | The calls of an instance with 100,000 items, and the signals that it catches, would wait for all of them. It needs one time for the order of inputs and another for waits |
 | An incident at the bound | Not built. Endless loops over `PT0S` work today |
 
-**Cost.** An endless loop over a past date takes 50 further transactions after each input of its instance.
+**Beyond the bound,** the wait behind a longer multi-instance still missed its message. The clock now only orders the inputs there, and the token keeps its own time, as in [a late step](../committed-times.md).
+That applies to each repetition for a new item of a multi-instance that was active at the previous one, which the elements' keys show. Only finitely many such repetitions can follow each other.
 
-**Test.** `CommittedTimeTest.repeatedPastDatesTakeNoLogicalTime`.
+I first tried one rule for all loops: each repetition adds its real duration and an eighth more, so that an endless cycle catches up slowly. It passed for gateway cycles too, but after an outage of an hour
+a loop over `PT0S` held the purge of the whole cluster for what would be eight hours (`PurgeBoundTest.loopOverAZeroDurationDoesNotHoldTheWatermark`). Any faster catch-up brings the bug back for a longer cycle.
+
+**Open.** A cycle of gateways, a loop over a signal throw event, and any loop at feature level 4 still take the real time at the bound. `finiteCycleOverAPastDateTakesNoLogicalTime` is expected to fail.
+
+**Cost.** Such a multi-instance holds the purge until it ends, if its process catches messages. An endless loop over a past date takes 50 further transactions after each input of its instance.
+
+**Test.** `CommittedTimeTest.repeatedPastDatesTakeNoLogicalTime`, `anyNumberOfRepeatedPastDatesTakesNoLogicalTime` and `endlessCycleAroundAMultiInstanceReleasesThePurgeBoundAfterAnOutage`.

@@ -38,6 +38,15 @@ class CommittedTimeTest extends EngineFixture {
   private static final String ZERO = createCatch("zero", createTimer("timeDuration", "PT0S"));
   private static final String LAST_WAIT = createCatch("last", createMessage("stop"));
   private static final String RECEIVED = createTask("received");
+  private static final String AGAIN = createNode("exclusiveGateway", "again");
+  private static final String PAST_DATES =
+      createNode(
+          "subProcess",
+          "each",
+          createLoop(true, "", ""),
+          connectItems(
+              createNode("startEvent", "eachStart"),
+              createCatch("date", createTimer("timeDate", "2020-01-01T00:00:00Z"))));
   private static final String REMOTE_WAIT =
       createNode(
           "receiveTask",
@@ -271,7 +280,39 @@ class CommittedTimeTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements behind the loop")
+  void endlessCycleAroundAMultiInstanceReleasesThePurgeBoundAfterAnOutage() {
+    deployAndStart(
+        "{'key':'k','items':" + formatRange(60) + "}",
+        connectItems(START, DELAY, AGAIN, PAST_DATES, "again"),
+        connectItems("start", LAST_WAIT));
+    cluster.advanceTime(HOUR_MILLIS);
+
+    cluster.runFor(5_000);
+
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).isLessThan(2_000);
+  }
+
+  /** Nothing tells this cycle from an endless one. */
+  @Test
+  @ExpectedFailure(message = "elements behind the cycle")
+  void finiteCycleOverAPastDateTakesNoLogicalTime() {
+    String cycle =
+        connectItems(
+                "delay",
+                AGAIN,
+                ZERO,
+                createScript("count", "items", "=items + 1"),
+                createNode("exclusiveGateway", "check"),
+                "=items = 100",
+                LAST_WAIT)
+            + connectItems("check", "=items < 100", "again");
+
+    assertThat(runLoopAfterOutage("0", cycle))
+        .as("elements behind the cycle")
+        .containsExactly("received");
+  }
+
+  @Test
   void anyNumberOfRepeatedPastDatesTakesNoLogicalTime() {
     assertThat(repeatPastDates(100)).as("elements behind the loop").containsExactly("received");
   }
@@ -336,18 +377,16 @@ class CommittedTimeTest extends EngineFixture {
   }
 
   private List<String> repeatPastDates(int itemCount) {
-    String each =
-        createNode(
-            "subProcess",
-            "each",
-            createLoop(true, "", ""),
-            connectItems(
-                createNode("startEvent", "eachStart"),
-                createCatch("date", createTimer("timeDate", "2020-01-01T00:00:00Z"))));
+    return runLoopAfterOutage(formatRange(itemCount), connectItems("delay", PAST_DATES, LAST_WAIT));
+  }
+
+  private List<String> runLoopAfterOutage(String items, String loop) {
     long key =
         deployAndStart(
-            "{'key':'k','items':" + formatRange(itemCount) + "}",
-            connectItems(START, DELAY, each, LAST_WAIT, RECEIVED));
+            "{'key':'k','items':" + items + "}",
+            connectItems(START, DELAY),
+            loop,
+            connectItems("last", RECEIVED));
     client.publishMessage("stop", "k", 6_000, "{}");
     cluster.advanceTime(60_000);
     cluster.runFor(5_000);

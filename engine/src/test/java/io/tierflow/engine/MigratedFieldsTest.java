@@ -57,6 +57,7 @@ class MigratedFieldsTest {
               """
               due_millis fired_count calendar_offset_millis wait_millis has_dates overdue_millis
               legacy_is_started_late start_delay_millis unverified_downtime_millis
+              token_delay_millis
               """),
           entry(
               "JobRecord",

@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.TimeOffset;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -168,9 +167,7 @@ class TimerOrderTest extends EngineFixture {
     assertThat(client.activateJobs("received")).hasSize(1);
   }
 
-  /** See journal/bugs/message-without-ttl-misses-overdue-timer.md. */
   @Test
-  @ExpectedFailure(message = "elements after the publication")
   void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins() {
     assertThat(publishAfterDueTime("remote", 0, false))
         .as("elements after the publication")

@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
@@ -8,6 +9,9 @@ import java.util.function.Predicate;
 /** How a step begins and ends its waits for messages and signals. */
 public interface EventSubscriptions {
   void openSubscription(Element owner, FlowNode event, String name, String correlationKey);
+
+  /** Tells other keys that the timer of {@code event} may begin waits at {@code dueMillis}. */
+  void announceWaits(Element owner, CatchEvent event, long dueMillis);
 
   /** Ends the waits for the events that match {@code filter}. A later step may take one over. */
   void detachSubscriptions(Element owner, Predicate<FlowNode> filter);

@@ -47,6 +47,9 @@ import java.util.List;
  * <tr><td>A publication without a TTL
  *     <td>The overdue timers of its key's instances, and their steps
  *     <td>{@code PublicationGate}, {@code TimerProgress}<td>{@code HeldInputs}
+ * <tr><td>A publication without a TTL
+ *     <td>The overdue timers that have announced a wait for it, and their steps
+ *     <td>{@code PublicationGate}, {@code AnnouncedWaits}<td>{@code HeldInputs}
  * <tr><td>A start message
  *     <td>The transition of its key's start lock
  *     <td>{@code RequestGate}, {@code StartLockTransitions}<td>{@code HeldInputs}

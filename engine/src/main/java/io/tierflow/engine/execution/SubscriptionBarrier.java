@@ -264,9 +264,11 @@ public final class SubscriptionBarrier implements InputBarrier {
     return true;
   }
 
-  /** Runs {@code input} after the transition of a start lock. Returns false if too much is held. */
-  public boolean tryHoldInput(long transitionKey, HeldInputs.Input input) {
-    return tryHoldInput(transitionKey, input, List.of());
+  /**
+   * Holds {@code input} for a start lock or an announced timer. Returns false if too much is held.
+   */
+  public boolean tryHoldInput(long holdKey, HeldInputs.Input input) {
+    return tryHoldInput(holdKey, input, List.of());
   }
 
   private boolean tryHoldInput(
@@ -289,6 +291,9 @@ public final class SubscriptionBarrier implements InputBarrier {
 
   @Override
   public void onTimerStarted(Instance instance, TimerRecord timer) {
+    if (timer.getTokenDelayMillis() > 0) {
+      TimerSteps.reportLateToken(execution, instance, timer);
+    }
     long delayMillis = timer.getStartDelayMillis();
     if (delayMillis > 0) {
       if (timerDelayMillisByInstance.isEmpty()) {
@@ -310,8 +315,11 @@ public final class SubscriptionBarrier implements InputBarrier {
     execution.getStartLockTransitions().releaseSettledStarts();
     for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
       Instance instance = execution.getState().getLoadedInstance(index);
-      if (instance.getAttributes().getHeldChangesCount() > 0 && isSettled(instance)) {
-        execution.getListedRecords().releaseChanges(instance);
+      if (isSettled(instance)) {
+        execution.getEventRecorder().recordSettlement(instance);
+        if (instance.getAttributes().getHeldChangesCount() > 0) {
+          execution.getListedRecords().releaseChanges(instance);
+        }
       }
     }
     for (int index = 0; index < localAnswers.size(); index++) {

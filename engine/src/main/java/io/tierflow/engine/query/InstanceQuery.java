@@ -13,6 +13,7 @@ import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.VariableSelection;
+import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.engine.state.message.StartLock;
 import io.tierflow.protocol.Limits;
@@ -172,6 +173,7 @@ public final class InstanceQuery {
     hit.getSubscriptionKeysList().forEach(instance::findSubscription);
     return instance.getLoadedSubscriptions().stream()
         .filter(subscription -> subscription.getCorrelationKey().equals(hit.getCorrelationKey()))
+        .filter(subscription -> !Channel.isAnnouncement(subscription.getName()))
         .map(subscription -> requireNonNull(instance.findElement(subscription.getElementKey())))
         .anyMatch(owner -> owner.isLive() && owner.getProcess().equals(process));
   }

@@ -94,7 +94,7 @@ final class MessageCommands {
       throw new Rejection(
           Response.Status.INVALID_ARGUMENT, "Expected a message name, but it is empty");
     }
-    if (command.getName().equals(Channel.MAIN_KEY_NAME)) {
+    if (Channel.isReserved(command.getName())) {
       throw new Rejection(Response.Status.INVALID_ARGUMENT, "The message name is reserved");
     }
     Channel channel = getChannel();

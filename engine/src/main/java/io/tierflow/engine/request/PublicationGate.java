@@ -4,10 +4,13 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.MessageContext;
+import io.tierflow.engine.execution.message.AnnouncedWaits;
 import io.tierflow.engine.hold.GatewayCall;
+import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.query.SearchCall;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message without a TTL reaches only the waits that exist, so its publication follows the overdue
  * timers of the instances that its key has placed, and those timers' steps. It waits for no
- * instance of another key, and for none whose process cannot catch its name.
+ * instance whose process cannot catch its name, and for one of another key only if that has
+ * {@linkplain AnnouncedWaits announced} the wait.
  */
 final class PublicationGate {
   /** Bounds the reads of one transaction. */
@@ -50,13 +54,36 @@ final class PublicationGate {
 
   /** Returns false, without any read, if {@code request} need not pass the gate. */
   static boolean mayAwaitTimers(MessageContext execution, Request request) {
-    PublishMessage command = request.getPublishMessage();
-    return (command.getTimeToLiveMillis() <= 0 || command.getRequireCorrelation())
-        && !command.getCorrelationKey().isEmpty()
+    return lacksTimeToLive(request)
         && execution
             .getServices()
             .timerProgress()
             .mayHaveUnfinishedTimers(request.getSlot(), execution.getTimeMillis());
+  }
+
+  /** Returns the key to wait under if a timer of another key's instance precedes the call, or 0. */
+  static long findAnnouncedTimer(MessageContext execution, Request request, GatewayCall source) {
+    PublishMessage command = request.getPublishMessage();
+    Channel channel =
+        lacksTimeToLive(request)
+            ? execution
+                .getState()
+                .getMailbox(command.getCorrelationKey())
+                .findChannel(Channel.ANNOUNCEMENT_PREFIX + command.getName())
+            : null;
+    if (channel == null) {
+      return 0;
+    }
+    long holdKey = AnnouncedWaits.getHoldKey(request.getSlot(), channel);
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    long arrivalMillis = inputs.getArrivalMillis(holdKey, source, execution.getTimeMillis());
+    return AnnouncedWaits.getFirstDueMillis(channel) <= arrivalMillis ? holdKey : 0;
+  }
+
+  private static boolean lacksTimeToLive(Request request) {
+    PublishMessage command = request.getPublishMessage();
+    return (command.getTimeToLiveMillis() <= 0 || command.getRequireCorrelation())
+        && !command.getCorrelationKey().isEmpty();
   }
 
   /** Returns the position before the first page. */

@@ -251,12 +251,14 @@ public final class Events {
       execution.getStepGuard().beginStep(execution.getState(), owner);
       Timers calculator = new Timers(execution.getTransaction());
       FlowNode event = owner.getDefinition().getNode(timer.getEventIndex());
+      execution.getSubscriptions().detachSubscriptions(owner, event::equals);
       TimerRecord postponed = calculator.tryPostpone(timer, event, owner.getVariables());
       if (postponed == null) {
         InstanceClock clock = owner.getInstance().getClock();
         long eventMillis = calculator.getWaitEndMillis(timer);
         if (timer.getWaitMillis() == 0) {
-          clock.beginRepeatableStep(eventMillis, owner, timer.getEventIndex());
+          clock.beginRepeatableStep(
+              eventMillis, timer.getTokenDelayMillis(), owner, timer.getEventIndex());
         } else {
           clock.beginStep(eventMillis);
         }
@@ -366,7 +368,10 @@ public final class Events {
       entries.addTimer(owner, started);
       entries.updateLateTimers(owner);
       execution.getSubscriptionBarrier().onTimerStarted(owner.getInstance(), started);
-      if (started.getDueMillis() - started.getStartDelayMillis() <= tokenMillis
+      CatchEvent event = (CatchEvent) owner.getDefinition().getNode(timer.getEventIndex());
+      long dueMillis = started.getDueMillis() - started.getStartDelayMillis();
+      execution.getSubscriptions().announceWaits(owner, event, dueMillis);
+      if (dueMillis <= tokenMillis
           && owner.getInstance().getClock().hasFired(owner, timer.getEventIndex())) {
         // Signals wait for a repetition that takes no logical time, so no tick paces it.
         execution.getDueTasks().runTimerSoon(TimerEntries.createId(owner.getKey(), started));

@@ -206,6 +206,7 @@ public final class Correlator {
       SubscriberGroup group = channel.getGroup(address.getProcessId());
       new Deliveries(execution, channel, group).settleDelivery(subscriber, lastAppliedKey, true);
       PendingSignals.onRemoved(channel, subscriber);
+      AnnouncedWaits.onRemoved(execution, channel);
       channel.removeSubscriber(group, subscriber);
       requestMatch(channel, address);
     }

@@ -178,7 +178,7 @@ public final class Signals {
           clock.isAtRepetitionLimit(thrower, eventIndex)
               ? execution.getSubscriptionBarrier().getArrivalMillis(thrower.getInstance(), outboxId)
               : entry.getPurgeBoundMillis();
-      clock.beginRepeatableStep(eventMillis, thrower, eventIndex);
+      clock.beginRepeatableStep(eventMillis, 0, thrower, eventIndex);
       execution.getInterpreter().completeElement(thrower);
     }
   }

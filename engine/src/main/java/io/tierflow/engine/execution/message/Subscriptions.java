@@ -2,6 +2,7 @@ package io.tierflow.engine.execution.message;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.execution.EventSubscriptions;
 import io.tierflow.engine.execution.MessageContext;
@@ -83,10 +84,23 @@ public final class Subscriptions implements EventSubscriptions {
     assignSubscription(
         owner,
         event,
-        subscription == null ? createSubscription(owner, name, correlationKey) : subscription);
+        subscription == null
+            ? createSubscription(owner, name, correlationKey, getWaitStartMillis(owner, name))
+            : subscription);
   }
 
-  private Subscription createSubscription(Element owner, String name, String correlationKey) {
+  @Override
+  public void announceWaits(Element owner, CatchEvent event, long dueMillis) {
+    for (AnnouncedWaits.Wait wait : AnnouncedWaits.listWaits(execution, owner, event)) {
+      assignSubscription(
+          owner,
+          event,
+          createSubscription(owner, wait.channelName(), wait.correlationKey(), dueMillis));
+    }
+  }
+
+  private Subscription createSubscription(
+      Element owner, String name, String correlationKey, long startMillis) {
     Subscription subscription =
         new Subscription(execution.getTransaction().generateKey(), name, correlationKey);
     Instance instance = owner.getInstance();
@@ -96,7 +110,7 @@ public final class Subscriptions implements EventSubscriptions {
         && execution.getTransaction().getFeatureLevel() >= 5) {
       instance.editAttributes().setFirstUnseenSubscriptionKey(subscription.getKey());
     }
-    registerSubscription(owner, subscription);
+    registerSubscription(owner, subscription, startMillis);
     return subscription;
   }
 
@@ -294,7 +308,7 @@ public final class Subscriptions implements EventSubscriptions {
     Instance instance = subscription.process().getInstance();
     return execution.getInterpreter().hasDeferredSteps(instance)
         && subscription.process().isLive()
-        && !subscription.record().getName().equals(Channel.SIGNAL_NAME);
+        && subscription.record().isForMessages();
   }
 
   public void sendClose(HeldClose close, boolean isSettled) {
@@ -323,12 +337,12 @@ public final class Subscriptions implements EventSubscriptions {
     return null;
   }
 
-  private void registerSubscription(Element owner, Subscription subscription) {
+  private void registerSubscription(Element owner, Subscription subscription, long startMillis) {
     Element process = owner.getProcess();
     SubscriptionAddress address = createAddress(process, subscription);
     OpenSubscription open =
         OpenSubscription.newBuilder()
-            .setWaitStartMillis(getWaitStartMillis(owner, subscription))
+            .setWaitStartMillis(startMillis)
             .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
@@ -349,11 +363,8 @@ public final class Subscriptions implements EventSubscriptions {
   }
 
   /** A wait for a signal matches by log position alone, so its time is later than any expiry. */
-  private long getWaitStartMillis(Element owner, Subscription subscription) {
-    if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
-      return Long.MAX_VALUE;
-    }
-    return TokenTimes.getMillis(owner);
+  private static long getWaitStartMillis(Element owner, String name) {
+    return name.equals(Channel.SIGNAL_NAME) ? Long.MAX_VALUE : TokenTimes.getMillis(owner);
   }
 
   private boolean isLocal(Subscription subscription) {
@@ -375,9 +386,7 @@ public final class Subscriptions implements EventSubscriptions {
 
   private static SubscriptionAddress createAddress(Element process, Subscription subscription) {
     // These subscribers do not compete, so one group serves all processes.
-    boolean hasOneGroup =
-        subscription.getName().equals(Channel.SIGNAL_NAME)
-            || subscription.getName().equals(Channel.MAIN_KEY_NAME);
+    boolean hasOneGroup = !subscription.isForMessages();
     return SubscriptionAddress.newBuilder()
         .setKey(subscription.getKey())
         .setName(subscription.getName())

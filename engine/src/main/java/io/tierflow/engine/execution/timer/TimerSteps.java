@@ -12,6 +12,7 @@ import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
+import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import java.util.Set;
@@ -96,6 +97,18 @@ public final class TimerSteps {
         .getTransaction()
         .runAfterSuccess(
             () -> progress.onLateTimer(entryMillis - delayMillis, entryMillis, names, hasMessages));
+  }
+
+  /** Holds the purge bound, and no signal, at the time of the token behind {@code timer}. */
+  public static void reportLateToken(FlowContext execution, Instance instance, TimerRecord timer) {
+    TimerProgress progress = execution.getServices().timerProgress();
+    long entryMillis = timer.getDueMillis() - timer.getCalendarOffsetMillis();
+    long tokenMillis = entryMillis - timer.getTokenDelayMillis();
+    boolean hasMessages = mayCatchMessages(execution, instance);
+    execution
+        .getTransaction()
+        .runAfterSuccess(
+            () -> progress.onLateTimer(tokenMillis, entryMillis, Set.of(), hasMessages));
   }
 
   public static void recordMessage(FlowContext execution, Instance instance) {

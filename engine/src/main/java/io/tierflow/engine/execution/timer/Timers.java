@@ -122,7 +122,7 @@ public final class Timers {
   /**
    * Gives a timer that is due at once its event time: the later of its date and {@code
    * tokenMillis}. An event at its limit of repetitions is due 1 ms from now, so an endless cycle
-   * advances the clock.
+   * advances the clock. The token of a finite loop keeps its own time.
    */
   public TimerRecord recordStartDelay(Element owner, TimerRecord timer, long tokenMillis) {
     boolean isPastDate = timer.getOverdueMillis() != 0;
@@ -133,7 +133,10 @@ public final class Timers {
     InstanceClock clock = owner.getInstance().getClock();
     long dateMillis = timer.getHasDates() ? timer.getDueMillis() - timer.getOverdueMillis() : 0;
     if (dateMillis <= tokenMillis && clock.isAtRepetitionLimit(owner, timer.getEventIndex())) {
-      return setDueTime(timer.toBuilder(), calendarMillis + 1, false);
+      long delayMillis =
+          clock.repeatsForNextItem(owner, timer.getEventIndex()) ? slotMillis + 1 - tokenMillis : 0;
+      return setDueTime(
+          timer.toBuilder().setTokenDelayMillis(delayMillis), calendarMillis + 1, false);
     }
     long eventMillis = Math.max(dateMillis, tokenMillis);
     return timer.toBuilder()
@@ -228,7 +231,7 @@ public final class Timers {
     long waitMillis = Math.max(0, dueMillis - calendarMillis);
     timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
     timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis));
-    timer.clearStartDelayMillis().clearUnverifiedDowntimeMillis();
+    timer.clearStartDelayMillis().clearTokenDelayMillis().clearUnverifiedDowntimeMillis();
     if (!schedule.hasDates() && transaction.getFeatureLevel() >= 5) {
       timer.setUnverifiedDowntimeMillis(getDowntimeMillis());
     }

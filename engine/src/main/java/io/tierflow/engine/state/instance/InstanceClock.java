@@ -1,5 +1,6 @@
 package io.tierflow.engine.state.instance;
 
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.schema.FiredEvent;
 import io.tierflow.engine.schema.InstanceAttributes;
 
@@ -73,11 +74,17 @@ public final class InstanceClock {
     }
   }
 
-  /** Like {@link #beginStep}, for an event that may have no time of its own. Counts its firing. */
-  public void beginRepeatableStep(long eventMillis, Element owner, int eventIndex) {
+  /**
+   * Like {@link #beginStep}, for an event that may have no time of its own. Counts its firing.
+   *
+   * @param tokenDelayMillis by how much the token's time preceded {@code eventMillis}
+   */
+  public void beginRepeatableStep(
+      long eventMillis, long tokenDelayMillis, Element owner, int eventIndex) {
     // A cycle that has reached the limit advances the clock with each further repetition.
     boolean isAtLimit = isAtRepetitionLimit(owner, eventIndex);
-    beginStep(eventMillis);
+    advanceTo(eventMillis);
+    beginStep(eventMillis - tokenDelayMillis);
     int index = findFiredIndex(owner, eventIndex);
     InstanceAttributes.Builder attributes = instance.editAttributes();
     FiredEvent.Builder fired =
@@ -91,6 +98,9 @@ public final class InstanceClock {
       fired.setRepetitionCount(getMaxRepetitionCount());
     } else if (index >= 0) {
       fired.setRepetitionCount(fired.getRepetitionCount() + 1);
+    }
+    if (fired.getRepetitionCount() >= MAX_REPETITION_COUNT) {
+      fired.setOwnerKey(owner.getKey());
     }
   }
 
@@ -111,6 +121,22 @@ public final class InstanceClock {
     return index >= 0
         && instance.getAttributes().getFiredEvents(index).getRepetitionCount()
             >= getMaxRepetitionCount();
+  }
+
+  /**
+   * Returns whether an event at its limit repeats for a new item of a multi-instance that was
+   * active at its last firing. That can happen only finitely often, so the token may keep its time.
+   */
+  public boolean repeatsForNextItem(Element owner, int eventIndex) {
+    long lastKey =
+        instance.getAttributes().getFiredEvents(findFiredIndex(owner, eventIndex)).getOwnerKey();
+    for (Element item = owner; !item.isRoot() && item.getKey() > lastKey; item = item.getParent()) {
+      Element parent = item.getParent();
+      if (parent.getNode() instanceof MultiInstanceBody && parent.getKey() < lastKey) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int getMaxRepetitionCount() {

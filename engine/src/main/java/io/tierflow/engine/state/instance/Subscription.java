@@ -30,7 +30,7 @@ public final class Subscription {
     this.key = key;
     this.name = name;
     this.correlationKey = correlationKey;
-    this.isDrained = name.equals(Channel.SIGNAL_NAME);
+    this.isDrained = name.equals(Channel.SIGNAL_NAME) || Channel.isAnnouncement(name);
   }
 
   public long getKey() {
@@ -47,7 +47,7 @@ public final class Subscription {
 
   /** Returns whether the channel can buffer messages. */
   public boolean isForMessages() {
-    return !name.equals(Channel.SIGNAL_NAME) && !name.equals(Channel.MAIN_KEY_NAME);
+    return !name.equals(Channel.SIGNAL_NAME) && !Channel.isReserved(name);
   }
 
   public long getElementKey() {
@@ -66,7 +66,8 @@ public final class Subscription {
 
   /**
    * Returns whether the channel has registered the subscription and has no buffered message left
-   * for it. A signal is never buffered, and waits for all registrations itself.
+   * for it. A signal is never buffered, and waits for all registrations itself. No step waits for
+   * an announcement.
    */
   public boolean isDrained() {
     return isDrained;

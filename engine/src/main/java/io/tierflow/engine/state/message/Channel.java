@@ -23,6 +23,9 @@ public final class Channel {
   /** The name of the channel that lists the instances with a main key. It has no messages. */
   public static final String MAIN_KEY_NAME = "\0main";
 
+  /** Precedes a message name in the channel whose subscribers are the timers before its waits. */
+  public static final String ANNOUNCEMENT_PREFIX = "\0due:";
+
   private static final int MAX_INLINE_SUBSCRIBERS = 4;
 
   /** Opens arrive nearly in order, so a subscriber's position is close to the end of its queue. */
@@ -251,6 +254,15 @@ public final class Channel {
         : group.firstOpenPosition;
   }
 
+  public static boolean isAnnouncement(String name) {
+    return name.startsWith(ANNOUNCEMENT_PREFIX);
+  }
+
+  /** Whether no client can publish to the channel {@code name}. */
+  public static boolean isReserved(String name) {
+    return name.equals(MAIN_KEY_NAME) || isAnnouncement(name);
+  }
+
   /** Inserts a new subscriber behind those of its group that began to wait no later. */
   public void addSubscriber(SubscriberGroup group, Subscriber subscriber) {
     long livePosition = isSignal() ? 0 : getLivePosition(group);
@@ -388,7 +400,9 @@ public final class Channel {
    */
   private long findPredecessor(SubscriberGroup group, Subscriber subscriber) {
     long key = group.lastSubscriberKey;
-    if (key != 0 && tryQueueByArrival(group, subscriber, getSubscriber(key))) {
+    if (key != 0
+        && !isAnnouncement(name)
+        && tryQueueByArrival(group, subscriber, getSubscriber(key))) {
       return key;
     }
     for (int step = 0; step < MAX_INSERTION_STEPS; step++) {

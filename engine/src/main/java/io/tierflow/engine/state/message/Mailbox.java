@@ -99,6 +99,10 @@ public final class Mailbox {
     return channel;
   }
 
+  public @Nullable Channel findChannel(String name) {
+    return getChannels().findEntry(getChannelId(name));
+  }
+
   /** Returns the inline channels and the spilled ones that this transaction has used. */
   public Collection<Channel> getInlineChannels() {
     return getChannels().getLoadedEntries();

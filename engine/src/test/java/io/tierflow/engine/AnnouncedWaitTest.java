@@ -1,0 +1,193 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.ERROR;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createEnd;
+import static io.tierflow.engine.Models.createEventSubProcess;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createSubProcess;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A message without a TTL follows the overdue timer of an instance that another key has placed. */
+class AnnouncedWaitTest extends EngineFixture {
+  private static final String VARIABLES = "{'key':'remote'}";
+  private static final String TIMER = createTimer("timeDuration", "PT10S");
+  private static final String DELAY = createCatch("delay", TIMER);
+  private static final String WAIT = createCatch("wait", createMessage("scan"));
+  private static final String RECEIVED = createTask("received");
+  private static final String PATH = connectItems(START, DELAY, WAIT, RECEIVED);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "flow",
+        "boundary",
+        "cycle",
+        "gateway",
+        "eventSubProcess",
+        "scopeEnd",
+        "pastDate",
+        "error",
+        "nextBoundary"
+      })
+  void publicationWaitsForTheTimerOfAnUnavailableInstance(String shape) {
+    deployAndStart(VARIABLES, createModel(shape));
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
+  void eachFiringOfACycleIsAnnouncedAndTheLastIsWithdrawn() {
+    deployAndStart(VARIABLES, createModel("cycle"));
+    publishDuringOutage();
+    publishDuringOutage();
+    assertThat(client.activateJobs("received")).hasSize(2);
+
+    cluster.pauseTasks();
+    cluster.nowMillis += 60_000;
+
+    assertThat(isAnsweredAtOnce("scan", "remote")).isTrue();
+  }
+
+  @Test
+  void onlyAnOverdueTimerOfItsNameAndKeyDelaysAPublication() {
+    deployAndStart(VARIABLES, PATH);
+    cluster.pauseTasks();
+    cluster.nowMillis += 9_999;
+    assertThat(isAnsweredAtOnce("scan", "remote")).isTrue();
+
+    cluster.nowMillis += 1;
+
+    assertThat(isAnsweredAtOnce("stop", "remote")).isTrue();
+    assertThat(isAnsweredAtOnce("scan", "other")).isTrue();
+    assertThat(isAnsweredAtOnce("scan", "remote")).isFalse();
+  }
+
+  @Test
+  void timerThatBeganLaterAndIsDueEarlierDelaysThePublication() {
+    String delay = createCatch("delay", createTimer("timeDuration", "=delay"));
+    deployAndStart("{'key':'remote','delay':'PT1H'}", connectItems(START, delay, WAIT, RECEIVED));
+    client.createInstance(PROCESS, "k", "{'key':'remote','delay':'PT10S'}");
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
+  void announcementIsNoWaitAndEndsWithItsInstance() {
+    String setKey = createScript("setKey", "key", "=\"remote\"");
+    long key = deployAndStart("{'key':'k'}", connectItems(START, setKey, DELAY, WAIT, RECEIVED));
+    Request.Builder search = client.startRequest(Slots.getSlotOfCorrelationKey("remote"));
+    search.clearRequestId().getFindInstancesBuilder().setCorrelationKey("remote");
+    ConfirmHit hit = client.sendAndExpectOk(search).getPage().getUnconfirmedHits(0);
+    Request.Builder confirmation = client.startRequestForKey(key).clearRequestId();
+    assertThat(client.sendRequest(confirmation.setConfirmHit(hit)).getStatus())
+        .isEqualTo(Response.Status.NOT_FOUND);
+
+    client.cancelInstance(key);
+
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void previousFeatureLevelAnnouncesNothing() {
+    cluster.featureLevel = 4;
+    deployAndStart(VARIABLES, PATH);
+    cluster.pauseTasks();
+    cluster.nowMillis += 20_000;
+
+    assertThat(isAnsweredAtOnce("scan", "remote")).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs behind the computed key")
+  void publicationWaitsForATimerWhoseStepComputesTheKey() {
+    String setKey = createScript("setKey", "key", "=\"remote\"");
+    deployAndStart("{'key':'k'}", connectItems(START, DELAY, setKey, WAIT, RECEIVED));
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).as("jobs behind the computed key").hasSize(1);
+  }
+
+  /** The timer is due, and neither it nor any command to its instance runs. */
+  private void publishDuringOutage() {
+    cluster.pauseTasks();
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));
+    cluster.nowMillis += 10_000;
+    long callId = client.submitRequest(client.createPublishRequest("scan", "remote", 0, "{}"), 0);
+    cluster.runFor(1_000);
+    cluster.blockedSlots.clear();
+    cluster.resumeTasks();
+    client.waitForResponse(callId);
+  }
+
+  private boolean isAnsweredAtOnce(String name, String key) {
+    long callId = client.submitRequest(client.createPublishRequest(name, key, 0, "{}"), 0);
+    cluster.runPending();
+    return cluster.responses.containsKey(callId);
+  }
+
+  private static String createModel(String shape) {
+    String work = connectItems(START, createTask("work"));
+    return switch (shape) {
+      case "flow" -> PATH;
+      case "boundary" ->
+          work + connectItems(createBoundary("late", "work", true, TIMER), WAIT, RECEIVED);
+      case "cycle" ->
+          work
+              + connectItems(
+                  createBoundary("late", "work", false, createTimer("timeCycle", "R2/PT10S")),
+                  WAIT,
+                  RECEIVED);
+      case "gateway" ->
+          connectItems(
+                  START,
+                  createNode(
+                      "eventBasedGateway",
+                      "choice",
+                      "<outgoing>choice-delay</outgoing><outgoing>choice-stopped</outgoing>"),
+                  DELAY,
+                  WAIT,
+                  RECEIVED)
+              + connectItems("choice", createCatch("stopped", createMessage("stop")));
+      case "eventSubProcess" ->
+          work
+              + createEventSubProcess(
+                  "late", true, TIMER, createSubProcess("inner", WAIT, RECEIVED));
+      case "scopeEnd" -> connectItems(START, createSubProcess("scope", DELAY), WAIT, RECEIVED);
+      case "pastDate" ->
+          connectItems(
+              START,
+              DELAY,
+              createCatch("date", createTimer("timeDate", "2020-01-01T00:00:00Z")),
+              WAIT,
+              RECEIVED);
+      case "error" ->
+          connectItems(START, createSubProcess("scope", DELAY, createEnd("failed", ERROR)))
+              + connectItems(createBoundary("caught", "scope", true, ERROR), WAIT, RECEIVED);
+      default ->
+          connectItems(START, DELAY, createTask("work"))
+              + connectItems(createBoundary("wait", "work", true, createMessage("scan")), RECEIVED);
+    };
+  }
+}
