@@ -41,6 +41,6 @@ So a lost or outdated file, or one of another cluster, changes nothing, and `del
 
 ## Limits
 
-- An export that has lost its state file before a restore has no record of what was undone.
+- An export that has lost its state file before a restore has no record of what was undone. No fix exists for restored disks: the cluster and the export then have the same state as in a run that stopped at the copy, in which a `RESTORED` gap would be false.
 
 - The skip uses the median of the control group's clocks. If those were once far ahead, ids can repeat until that time; the detection does not depend on it.

@@ -6,7 +6,16 @@
 
 **Cause.** A checkpoint travels in the metadata and between nodes, but stock clients carry none. Each partition ends the cut when it learns of it.
 
-**Fix.** None. To order two writes that only a client relates, no partition may answer a write after the cut until every partition has ended that cut. Every second, all answers would then wait for the slowest node, and one partition without a leader would stop all, against the promise that no commit waits for a backup. A cut at an agreed future time would shrink the window to the error of the clocks, but only while the metadata arrives before that time. Neither was built.
+**Why no fix keeps the other promises.** Take partitions P and Q, and a moment at which P has ended the cut and Q has not learned of it. A client's write to P is then outside the cut.
+Its next write reaches Q through another gateway, and carries nothing of the first. Q has the same state and inputs as in a run without the first write, and without any cut. So one of three must hold:
+
+| Rule | Consequence |
+| --- | --- |
+| P answers nothing after the cut until Q has ended it | With the archive, all answers wait for the slowest partition every second, and one without a leader stops all. That breaks the promises that no commit waits for a backup, and that partitions fail independently |
+| Q answers nothing until it has asked whether a cut has begun | Each write needs the control group or P, which breaks the same promises |
+| Both end the cut at a time that was agreed earlier | Exact only if their clocks differ by less than a client's round trip, about 1 ms. The fault model allows 1 s. And Q must stop answering when it has no schedule, since a cut may have been set |
+
+A restore cannot repair it either: the logs of the two orders of those writes are equal apart from their clocks' times. None of the three was built.
 
 **Cost.** None.
 
