@@ -24,7 +24,9 @@ public final class JobConsumer {
   private static final long RESERVATION_TIMEOUT_MILLIS = 250;
 
   final GatewayRegistration registration;
-  final ReturnWait returnWait = new ReturnWait();
+  private final ReturnWait gatheringWait = new ReturnWait(false);
+  private final ReturnWait emptyAnswerWait = new ReturnWait(true);
+  final List<ReturnWait> returnWaits = List.of(gatheringWait, emptyAnswerWait);
   JobSubscription subscription;
 
   /** The entries that have left the window because their jobs exceed the payload limit. */
@@ -149,14 +151,17 @@ public final class JobConsumer {
   /** Returns whether a short poll of this consumer waits for {@link #reportEmptyBacklog}. */
   boolean awaitsEmptyBacklog() {
     return subscription.getHasShortPoll()
-        && returnWait.getSettledSequence() < registration.syncRequestSequence;
+        && emptyAnswerWait.getSettledSequence() < registration.syncRequestSequence;
   }
 
   void reportEmptyBacklog(List<SlotRange> slots) {
     EmptyBacklog.Builder evidence =
         EmptyBacklog.newBuilder()
             .setSubscriptionId(subscription.getSubscriptionId())
-            .setDemandSequence(returnWait.getSettledSequence())
+            .setDemandSequence(gatheringWait.getSettledSequence())
+            .setGatheredSequenceLag(
+                Math.max(
+                    0, gatheringWait.getSettledSequence() - emptyAnswerWait.getSettledSequence()))
             .setMaxPayloadBytes(subscription.getMaxPayloadBytes())
             .addAllSlots(slots);
     registration.sendEvent(JobEvent.newBuilder().setEmptyBacklog(evidence));

@@ -103,11 +103,11 @@ final class JobQueue {
   }
 
   void recordReturn() {
-    consumers.forEach(consumer -> consumer.returnWait.abortRound());
+    consumers.forEach(consumer -> consumer.returnWaits.forEach(ReturnWait::abortRound));
   }
 
   void recordAcquisition() {
-    consumers.forEach(consumer -> consumer.returnWait.discardRounds());
+    consumers.forEach(consumer -> consumer.returnWaits.forEach(ReturnWait::discardRounds));
     listener.onQueueWaiting(this);
   }
 
@@ -121,7 +121,7 @@ final class JobQueue {
 
   /** Call when {@code consumer} gets a higher payload limit, which its evidence does not cover. */
   void recordRaisedLimit(JobConsumer consumer) {
-    consumer.returnWait.discardRounds();
+    consumer.returnWaits.forEach(ReturnWait::discardRounds);
     restoreSkippedJobs(consumer);
   }
 
@@ -293,15 +293,14 @@ final class JobQueue {
       listener.onQueueWaiting(this);
       return;
     }
-    long previousSequence = asking.returnWait.getSettledSequence();
-    asking
-        .returnWait
-        .advanceRounds(
-            asking.registration.syncRequestSequence,
-            lastPushes.values(),
-            !asking.subscription.getIsGathering())
-        .forEach(receipt -> pingGateway(receipt.registration));
-    if (asking.returnWait.getSettledSequence() > previousSequence) {
+    boolean hasAdvanced = false;
+    for (ReturnWait wait : asking.returnWaits) {
+      long previousSequence = wait.getSettledSequence();
+      wait.advanceRounds(asking.registration.syncRequestSequence, lastPushes.values())
+          .forEach(receipt -> pingGateway(receipt.registration));
+      hasAdvanced |= wait.getSettledSequence() > previousSequence;
+    }
+    if (hasAdvanced) {
       asking.reportEmptyBacklog(slots);
     }
   }

@@ -12,10 +12,16 @@ final class ReturnWait {
   /** The pushes that the running round waits for. */
   private final List<LeaseReceipt> receipts = new ArrayList<>();
 
+  private final boolean includesGathered;
   private long roundSequence;
 
   /** The polls of the demands up to this one need not wait. */
   private long settledSequence;
+
+  /** {@code includesGathered} makes it wait also for the jobs that polls are gathering. */
+  ReturnWait(boolean includesGathered) {
+    this.includesGathered = includesGathered;
+  }
 
   long getSettledSequence() {
     return settledSequence;
@@ -37,10 +43,8 @@ final class ReturnWait {
    *
    * @param sequence the newest demand that may have a new poll
    * @param lastPushes the last push of the job type to each gateway
-   * @param includesGathered whether to wait for the jobs that other polls have gathered
    */
-  List<LeaseReceipt> advanceRounds(
-      long sequence, Collection<LeaseReceipt> lastPushes, boolean includesGathered) {
+  List<LeaseReceipt> advanceRounds(long sequence, Collection<LeaseReceipt> lastPushes) {
     while (settledSequence < sequence) {
       if (receipts.isEmpty()) {
         roundSequence = sequence;

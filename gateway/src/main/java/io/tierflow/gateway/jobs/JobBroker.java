@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -273,14 +274,14 @@ public final class JobBroker {
   }
 
   /**
-   * Returns whether, since the demand {@code sequence}, an owner of every slot has confirmed that
-   * it has no job for {@code subscription}. The gateway's routing table is no evidence of that.
+   * Returns whether an owner of every slot has recently confirmed that it has no job for {@code
+   * subscription}. The gateway's routing table is no evidence of that.
    */
-  boolean isBacklogEmpty(Subscription subscription, long sequence) {
+  boolean isBacklogEmpty(Subscription subscription, Predicate<EmptyBacklog> isRecent) {
     BitSet confirmedSlots = new BitSet();
     for (JobSession session : sessions.values()) {
       EmptyBacklog evidence = session.getCredit(subscription).emptyBacklog;
-      if (evidence.getDemandSequence() >= sequence
+      if (isRecent.test(evidence)
           && PayloadLimits.coversLimit(
               evidence.getMaxPayloadBytes(), subscription.getMaxPayloadBytes())) {
         evidence

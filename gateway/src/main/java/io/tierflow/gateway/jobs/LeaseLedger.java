@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * or below an evicted deadline is left to expire.
  */
 final class LeaseLedger {
-  static final int GATHERING_FEATURE_LEVEL = 5;
+  private static final int GATHERING_FEATURE_LEVEL = 5;
 
   private record Entry(long deadlineMillis, long jobKey, long leaseId) {
     Entry(Lease lease) {

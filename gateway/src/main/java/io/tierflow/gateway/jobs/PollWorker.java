@@ -167,7 +167,7 @@ final class PollWorker extends Worker {
           ? Math.min(MILLISECONDS.toNanos(timeoutShareMillis), GATHER_NANOS)
           : 0;
     }
-    return subscription.isBacklogEmpty(requiredSequence)
+    return subscription.isBacklogGathered(requiredSequence)
         ? 0
         : MILLISECONDS.toNanos(Math.min(timeoutShareMillis, PollRequest.FINAL_CHECK_MILLIS));
   }

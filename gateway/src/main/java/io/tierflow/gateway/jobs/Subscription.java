@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** The workers that have one selection, and the jobs that a poll of theirs is gathering. */
 final class Subscription {
@@ -77,10 +78,7 @@ final class Subscription {
   /** The unanswered returns of leases that were reported as assigned to a worker. */
   private int unexpectedReturnCount;
 
-  /** See {@link JobSubscription#getIsGathering}. */
-  private boolean isGathering;
-
-  /** The first demand after the last such return, or after the last gathering. */
+  /** The first demand after the last such return. */
   private long minEvidenceSequence;
 
   /** Set from a job that does not fit beside the held ones, until a worker takes those. */
@@ -113,7 +111,6 @@ final class Subscription {
         .setMix(localMix)
         .setHasShortPoll(!shortPolls.isEmpty() || isBacklogCheckRunning())
         .setMaxPayloadBytes(maxPayloadBytes)
-        .setIsGathering(isGathering)
         .build();
   }
 
@@ -314,7 +311,6 @@ final class Subscription {
       long gatherNanos = worker.getGatherNanos() - heldJobs.getOldestHoldNanos();
       if (gatherNanos > 0) {
         heldJobs.gatherJobs(worker);
-        beginGathering();
         deadlineTimer.runWithin(gatherNanos);
         return;
       }
@@ -323,30 +319,12 @@ final class Subscription {
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
     // If this node were killed, a held job would wait for its timeout.
     heldJobs.returnAllJobs();
-    endGathering();
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
     while (isBacklogCheckRunning() && hasEvidence(unconfirmedPolls.getFirst())) {
       unconfirmedPolls.removeFirst().recordEmptyBacklog();
     }
-  }
-
-  private void beginGathering() {
-    if (!isGathering
-        && !shortPolls.isEmpty()
-        && host.getFeatureLevel() >= LeaseLedger.GATHERING_FEATURE_LEVEL) {
-      isGathering = true;
-      broker.requestDemands();
-    }
-  }
-
-  /** The evidence so far may ignore the jobs that other nodes' polls have gathered. */
-  private void endGathering() {
-    if (isGathering && !(shortPolls.isEmpty() && unconfirmedPolls.isEmpty())) {
-      minEvidenceSequence = broker.requestSync();
-    }
-    isGathering = false;
   }
 
   /** The count spares a visit of every partition for each partition's answer. */
@@ -359,7 +337,7 @@ final class Subscription {
     EmptyBacklog previous = credit.emptyBacklog;
     credit.emptyBacklog = evidence;
     if (unconfirmedPolls.isEmpty()
-        || (previous.getDemandSequence() >= unconfirmedPolls.getLast().openedSequence
+        || (getCompleteSequence(previous) >= unconfirmedPolls.getLast().openedSequence
             && previous.getSlotsList().equals(evidence.getSlotsList()))) {
       return;
     }
@@ -385,8 +363,23 @@ final class Subscription {
 
   /** As {@link JobBroker#isBacklogEmpty}, without the evidence that a return has outdated. */
   boolean isBacklogEmpty(long sequence) {
+    return hasEvidenceSince(sequence, Subscription::getCompleteSequence);
+  }
+
+  /** Like {@link #isBacklogEmpty}, although a gathering poll may still return its jobs. */
+  boolean isBacklogGathered(long sequence) {
+    return hasEvidenceSince(sequence, EmptyBacklog::getDemandSequence);
+  }
+
+  private boolean hasEvidenceSince(long sequence, ToLongFunction<EmptyBacklog> getSequence) {
+    long minSequence = Math.max(sequence, minEvidenceSequence);
     return unexpectedReturnCount == 0
-        && broker.isBacklogEmpty(this, Math.max(sequence, minEvidenceSequence));
+        && broker.isBacklogEmpty(
+            this, evidence -> getSequence.applyAsLong(evidence) >= minSequence);
+  }
+
+  private static long getCompleteSequence(EmptyBacklog evidence) {
+    return evidence.getDemandSequence() - evidence.getGatheredSequenceLag();
   }
 
   /** No partition waits for the return of {@code lease} before it confirms an empty backlog. */
