@@ -1,16 +1,18 @@
 package io.tierflow.bpmn.decision;
 
+import io.tierflow.bpmn.expression.FeelSyntax;
+import io.tierflow.bpmn.expression.InvalidExpressionException;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Val;
 import org.camunda.feel.syntaxtree.ValBoolean;
 import org.camunda.feel.syntaxtree.ValNull$;
 import org.camunda.feel.syntaxtree.ValNumber;
 import org.camunda.feel.syntaxtree.ValString;
+import org.jspecify.annotations.Nullable;
 
 /** The order that the output values of one column give its results. */
 final class OutputPriorities {
@@ -21,11 +23,13 @@ final class OutputPriorities {
       Pattern.compile("(?s)(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|[^,])++");
 
   private static final Pattern STRING = Pattern.compile("(?s)\"(?:[^\"\\\\]++|\\\\.)*+\"|'[^']*+'");
-  private static final Pattern ESCAPE = Pattern.compile("(?s)\\\\(u\\p{XDigit}{4}|.)");
   private static final Pattern NUMBER = Pattern.compile("-?(\\d{1,50}|\\d{0,50}\\.\\d{1,50})");
   private static final Pattern WORDS = Pattern.compile("[\\p{L}\\p{N}_ -]*+");
 
-  /** The keys are texts and numbers. A word without quotes also stands for the string. */
+  private static final Map<String, Object> VALUES_BY_KEYWORD =
+      Map.of("true", true, "false", false, "null", ValNull$.MODULE$);
+
+  /** The keys are texts, numbers and the values of keywords. Any other bare word is a text. */
   private final Map<Object, Integer> ranksByValue = new HashMap<>();
 
   private final Map<Object, Integer> ranksByOtherType = new HashMap<>();
@@ -43,53 +47,52 @@ final class OutputPriorities {
 
   /**
    * The highest priority has the lowest number. A value that is not listed has the rank of the same
-   * number with or without quotes, or else follows all others.
+   * number or keyword with or without quotes, or else follows all others.
    */
   int getRank(Val value) {
     Object key =
         switch (value) {
           case ValString string -> string.value();
           case ValNumber number -> number.value().bigDecimal().stripTrailingZeros();
-          case ValBoolean truth -> Boolean.toString(truth.value());
-          case ValNull$ _ -> "null";
+          case ValBoolean truth -> truth.value();
+          case ValNull$ nullValue -> nullValue;
           default -> value.getClass();
         };
     return ranksByValue.getOrDefault(key, ranksByOtherType.getOrDefault(key, LOWEST_RANK));
   }
 
   private void addEntry(String entry) {
+    boolean isQuoted = STRING.matcher(entry).matches();
+    String text = isQuoted ? readString(entry) : entry;
+    if (text == null) {
+      hasOnlyLiterals = false;
+      return;
+    }
     int rank = ranksByValue.size();
-    if (STRING.matcher(entry).matches()) {
-      String content = entry.substring(1, entry.length() - 1);
-      ranksByValue.putIfAbsent(
-          ESCAPE.matcher(content).replaceAll(OutputPriorities::decodeEscape), rank);
-      if (NUMBER.matcher(content).matches()) {
-        ranksByOtherType.putIfAbsent(new BigDecimal(content).stripTrailingZeros(), rank);
-      }
-    } else if (NUMBER.matcher(entry).matches()) {
-      ranksByValue.putIfAbsent(new BigDecimal(entry).stripTrailingZeros(), rank);
-      ranksByOtherType.putIfAbsent(entry, rank);
-    } else if (WORDS.matcher(entry).matches()) {
-      ranksByValue.putIfAbsent(entry, rank);
+    Object bareValue =
+        NUMBER.matcher(text).matches()
+            ? new BigDecimal(text).stripTrailingZeros()
+            : VALUES_BY_KEYWORD.getOrDefault(text, text);
+    if (isQuoted || bareValue instanceof BigDecimal || WORDS.matcher(text).matches()) {
+      ranksByValue.putIfAbsent(isQuoted ? text : bareValue, rank);
+      ranksByOtherType.putIfAbsent(isQuoted ? bareValue : text, rank);
     } else {
       hasOnlyLiterals = false;
     }
   }
 
-  private static String decodeEscape(MatchResult escape) {
-    String code = escape.group(1);
-    return Matcher.quoteReplacement(
-        switch (code) {
-          case "n" -> "\n";
-          case "r" -> "\r";
-          case "t" -> "\t";
-          case "b" -> "\b";
-          case "f" -> "\f";
-          case "\"", "'", "\\" -> code;
-          default ->
-              code.length() == 1
-                  ? escape.group()
-                  : Character.toString(Integer.parseInt(code.substring(1), 16));
-        });
+  /**
+   * The parser of the rules' outputs decides what an escape means. Single quotes are no FEEL, and
+   * have no escapes. Returns null if the parser refuses {@code literal}.
+   */
+  private static @Nullable String readString(String literal) {
+    if (literal.startsWith("'") || !literal.contains("\\")) {
+      return literal.substring(1, literal.length() - 1);
+    }
+    try {
+      return FeelSyntax.parse(literal).root() instanceof ConstString string ? string.value() : null;
+    } catch (InvalidExpressionException e) {
+      return null;
+    }
   }
 }

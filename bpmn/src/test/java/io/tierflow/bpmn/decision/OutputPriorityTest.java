@@ -30,6 +30,11 @@ class OutputPriorityTest {
           "\"1\"",
           "\"CORP\\Admins\"",
           "\"a\\\\b\"",
+          "\"Pr\\u00fcfen\"",
+          "\"a\\tb\\nc\"",
+          "\"a\\\\nb\"",
+          "\"null\"",
+          "\"true\"",
           "true",
           "false",
           "null",
@@ -92,7 +97,7 @@ class OutputPriorityTest {
   }
 
   private static int getRank(List<String> outputValues, String value) {
-    String otherSpelling = value.equals("1") ? "\"1\"" : value.replace("\"1\"", "1");
+    String otherSpelling = value.startsWith("\"") ? value.replace("\"", "") : "\"" + value + "\"";
     return Stream.of(value, otherSpelling)
         .filter(outputValues::contains)
         .map(outputValues::indexOf)
