@@ -50,9 +50,10 @@ class StandbyDamageTest {
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
   }
 
-  @Test
-  void failoverPassesAnUnreadableObjectWithTheNextBackup() {
-    writeUnreadableValue(2);
+  @ParameterizedTest
+  @ValueSource(strings = {"-log", "/records/"})
+  void failoverPassesAnUnreadableObjectWithTheNextBackup(String namePart) {
+    writeUnreadableValue(2, namePart);
     archive.backUpPrimary(BackupScenario.SETTINGS);
     scenario.runForMillis(30_000);
     archive.stopPrimary();
@@ -62,9 +63,10 @@ class StandbyDamageTest {
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
-  @Test
-  void failoverWaitsForAnUnreadableObjectThatNoBackupFollows() {
-    writeUnreadableValue(2);
+  @ParameterizedTest
+  @ValueSource(strings = {"-log", "/records/"})
+  void failoverWaitsForAnUnreadableObjectThatNoBackupFollows(String namePart) {
+    writeUnreadableValue(2, namePart);
     archive.stopPrimary();
     archive.startPromotion(Standby.Promotion.PRIMARY_STOPPED);
     archive.backups.getCluster().runFor(Duration.ofSeconds(70));
@@ -72,6 +74,66 @@ class StandbyDamageTest {
 
     archive.waitForPromotion();
 
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void standbyFollowsAndFailsOverDespiteAnUnreadableManifest() {
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    standbyStore.failCalls(name -> name.contains("manifests/"));
+    scenario.runForMillis(15_000);
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.waitForStandby(archive.waitForPoint());
+    archive.stopPrimary();
+
+    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber()).isZero();
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void failoverWaitsForAnUnreadableManifestThatLeadsPastADamagedObject() {
+    writeDamagedValue(2);
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    standbyStore.failCalls(name -> name.contains("manifests/"));
+    archive.stopPrimary();
+    archive.startPromotion(Standby.Promotion.PRIMARY_STOPPED);
+    archive.backups.getCluster().runFor(Duration.ofSeconds(40));
+    standbyStore.failCalls(_ -> false);
+
+    archive.waitForPromotion();
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void failoverPassesAnUnreadableBackupWithTheOneBeforeIt() {
+    writeDamagedValue(2);
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    Set<String> olderNames = Set.copyOf(standbyStore.getContents().keySet());
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    standbyStore.failCalls(name -> name.endsWith("-base") && !olderNames.contains(name));
+    archive.stopPrimary();
+    archive.backups.getCluster().runFor(Duration.ofSeconds(40));
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void failoverPassesAnObjectThatIsUnreadableAfterItsCheck() {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.waitForPoint();
+    scenario.runForMillis(1_000);
+    Set<String> names = Set.copyOf(standbyStore.getContents().keySet());
+    standbyStore.failCalls(name -> name.endsWith("-log") && names.contains(name));
+    archive.backUpPrimary(BackupScenario.SETTINGS);
+    scenario.runForMillis(30_000);
+    archive.stopPrimary();
+
+    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
+        .isEqualTo(1);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
@@ -222,13 +284,13 @@ class StandbyDamageTest {
     standbyStore.failCalls(name -> name.endsWith("-log") && !checkedNames.add(name));
   }
 
-  /** The store fails each read of the log objects that have {@code value}. */
-  private void writeUnreadableValue(int value) {
-    standbyStore.failCalls(name -> name.endsWith("-log"));
+  /** The store fails each read of the files with {@code namePart} that have {@code value}. */
+  private void writeUnreadableValue(int value, String namePart) {
+    standbyStore.failCalls(name -> name.contains(namePart));
     ArchiveTest.writeValues(archive, instanceKey, value, value);
     archive.waitForPoint();
     Set<String> names = Set.copyOf(standbyStore.getContents().keySet());
-    standbyStore.failCalls(name -> name.endsWith("-log") && names.contains(name));
+    standbyStore.failCalls(name -> name.contains(namePart) && names.contains(name));
   }
 
   /** Leaves the standby cut off from the store. */

@@ -15,14 +15,24 @@ import java.util.List;
  * @param endSequence that of the record after {@code records}
  * @param obstacle why that record will never continue them, or the empty string
  * @param needsUpgrade whether that record has a higher feature level than the standby
+ * @param hasFailedRead whether the store has failed the read of that record
  */
 record ArchiveScan(
-    List<ArchiveRecord> records, long endSequence, String obstacle, boolean needsUpgrade) {
+    List<ArchiveRecord> records,
+    long endSequence,
+    String obstacle,
+    boolean needsUpgrade,
+    boolean hasFailedRead) {
   private static final int MAX_POINT_COUNT = 64;
+
+  private ArchiveScan(
+      List<ArchiveRecord> records, long endSequence, String obstacle, boolean needsUpgrade) {
+    this(records, endSequence, obstacle, needsUpgrade, false);
+  }
 
   /** Blocks. The primary has written all records up to {@code writtenSequence}. */
   static ArchiveScan readRecords(
-      ArchiveFiles files, Restore restore, long writtenSequence, int maxLevel) throws IOException {
+      ArchiveFiles files, Restore restore, long writtenSequence, int maxLevel) {
     List<ArchiveRecord> records = new ArrayList<>();
     long sequence = Math.max(restore.getLastSequence() + 1, restore.getFirstSequence());
     for (int pointCount = 0; pointCount < MAX_POINT_COUNT; sequence++) {
@@ -32,6 +42,8 @@ record ArchiveScan(
             sequence <= writtenSequence ? files.readRecord(sequence) : files.findRecord(sequence);
       } catch (InvalidBackupException problem) {
         return new ArchiveScan(records, sequence, ArchiveClient.describeFailure(problem), false);
+      } catch (IOException failure) {
+        return new ArchiveScan(records, sequence, "", false, true);
       }
       if (record == null) {
         break;

@@ -308,6 +308,9 @@ public final class RestoreCoordinator {
       archive = context.openArchive(getRestore().getLocation(), Purpose.LOG);
       deploymentImport = new DeploymentImport(context, archive);
       follower = getRestore().hasStandby() ? new StandbyFollower(context, this::stop) : null;
+      if (follower != null) {
+        archive.detectUnreadableFiles();
+      }
     }
     Restore restore = getRestore();
     requireNonNull(deploymentImport).advanceImport(restore);

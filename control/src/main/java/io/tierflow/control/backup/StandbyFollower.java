@@ -2,6 +2,7 @@ package io.tierflow.control.backup;
 
 import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
+import io.tierflow.archive.ArchiveFiles;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.DeploymentObject;
@@ -53,7 +54,7 @@ final class StandbyFollower {
   /** The slowest partition's at the last search for a base, if the load was failing then. */
   private @Nullable RestoreReport failingReport;
 
-  /** The failed read of each backup that has an invalid file. */
+  /** The failed read of each backup that has an invalid or unreadable file. */
   private final Map<String, ArchiveClient.Action> failedReadByBackup = new HashMap<>();
 
   private boolean needsUpgrade;
@@ -65,14 +66,16 @@ final class StandbyFollower {
   private String baseObstacle = "";
 
   /**
-   * @param base the newest backup that may be intact, if this read has searched and found one
    * @param newestCheckpoint of the primary's backups, if this read has searched
    */
   private record Progress(
-      ArchiveScan scan,
-      boolean hasSearched,
-      @Nullable BackupManifest base,
-      long newestCheckpoint) {}
+      ArchiveScan scan, boolean hasSearched, BaseSearch search, long newestCheckpoint) {}
+
+  /**
+   * @param base the newest backup that may be intact, if this read has searched and found one
+   * @param readFailure why the store did not serve a newer backup, or the empty string
+   */
+  private record BaseSearch(@Nullable BackupManifest base, String readFailure) {}
 
   /** {@code summaries} are those of its deployments, unless it ends where the old point did. */
   private record Replacement(RestorePoint point, List<Deployment> summaries) {}
@@ -90,7 +93,8 @@ final class StandbyFollower {
   /**
    * @param slowest the report of the partition that has loaded the least
    * @param isLoaded whether the cluster has the point
-   * @param isFailing whether a partition or the import of deployments finds a file invalid
+   * @param isFailing whether a partition or the import of deployments finds a file invalid or
+   *     unreadable
    */
   void onTick(long tickMillis, RestoreReport slowest, boolean isLoaded, boolean isFailing) {
     Standby standby = getRestore().getStandby();
@@ -145,12 +149,13 @@ final class StandbyFollower {
     boolean isLastRead = promotion.isPrimaryStopped() && !isAtEnd;
     boolean isSearchDue = millisSinceBaseSearch >= BASE_SEARCH_INTERVAL_MILLIS;
     boolean searchesBase = isLastRead || isSearchDue;
-    // A failure that lasts while this node reads the store is a file that has expired since its
-    // check.
-    boolean isStuck = isSearchDue && isFailing && slowest.equals(failingReport);
+    // A failure that lasts while this node reads the store is a file that has expired or become
+    // unreadable since its check. The text of a failure can change with each read.
+    RestoreReport position = slowest.toBuilder().clearFailure().clearDelay().build();
+    boolean isStuck = isSearchDue && isFailing && position.equals(failingReport);
     if (isSearchDue) {
       millisSinceBaseSearch = 0;
-      failingReport = isFailing ? slowest : null;
+      failingReport = isFailing ? position : null;
     }
     long stuckSequence = isStuck ? slowest.getSequence() + 1 : Long.MAX_VALUE;
     int maxLevel = state.getHeader().getFeatureLevel();
@@ -161,14 +166,19 @@ final class StandbyFollower {
         repository -> {
           List<BackupId> ids = searchesBase ? repository.listNewestFirst(primaryId) : List.of();
           // It is read first, so every record before its sequence has been written.
-          BackupManifest base = findNewestBase(repository, ids, failedReads);
+          BaseSearch search = findNewestBase(repository, ids, failedReads);
+          BackupManifest base = search.base();
+          ArchiveFiles files = repository.getArchive(primaryId);
           long minWritten =
               Math.max(writtenSequence, base == null ? 0 : base.getArchiveSequence() - 1);
+          if (!search.readFailure().isEmpty()) {
+            // Without that backup's sequence, expired records would pass for the archive's end.
+            minWritten = Math.max(minWritten, files.findLastSequence());
+          }
           return new Progress(
-              ArchiveScan.readRecords(
-                  repository.getArchive(primaryId), restore, minWritten, maxLevel),
+              ArchiveScan.readRecords(files, restore, minWritten, maxLevel),
               searchesBase,
-              base,
+              search,
               ids.isEmpty() ? 0 : ids.getFirst().checkpoint());
         },
         progress ->
@@ -180,13 +190,13 @@ final class StandbyFollower {
                         Math.min(stuckSequence, blockedSequence),
                         hasAdvanced,
                         // A promotion does not give up work that the store may still have.
-                        isLastRead && !isUnreadable)));
+                        isLastRead && !isUnreadable && !progress.scan().hasFailedRead())));
   }
 
   /** Ends the read, unless a backup leads past the record {@code unloadableSequence}. */
   private void passObstacle(
       Progress progress, long unloadableSequence, boolean hasAdvanced, boolean isLastRead) {
-    BackupManifest base = progress.base();
+    BackupManifest base = progress.search().base();
     boolean isBaseTooNew =
         base != null && base.getFeatureLevel() > state.getHeader().getFeatureLevel();
     needsUpgrade =
@@ -198,30 +208,37 @@ final class StandbyFollower {
       checkBase(base, isEnd);
       return;
     }
+    String readFailure = progress.search().readFailure();
+    boolean needsUnreadableBase = unloadableSequence != Long.MAX_VALUE && !readFailure.isEmpty();
+    if (needsUnreadableBase) {
+      baseObstacle = readFailure;
+    }
     if (progress.hasSearched() && unloadableSequence != Long.MAX_VALUE && !needsUpgrade) {
       promotion.requestBackup(progress.newestCheckpoint());
     }
-    endRead(isEnd);
+    endRead(isEnd && !needsUnreadableBase);
   }
 
-  /** Blocks. */
-  private static @Nullable BackupManifest findNewestBase(
+  /** Blocks. The archive is read whatever the store does with a backup's files. */
+  private static BaseSearch findNewestBase(
       BackupRepository repository,
       List<BackupId> ids,
-      Map<String, ArchiveClient.Action> failedReads)
-      throws IOException {
+      Map<String, ArchiveClient.Action> failedReads) {
+    String readFailure = "";
     for (BackupId id : ids) {
       try {
         failedReads.getOrDefault(id.toString(), _ -> {}).run(repository);
-      } catch (InvalidBackupException problem) {
-        continue;
-      }
-      BackupManifest manifest = repository.getBackup(id).findValidManifest();
-      if (manifest != null && manifest.getArchiveSequence() != 0) {
-        return manifest;
+        BackupManifest manifest = repository.getBackup(id).readManifest();
+        if (manifest.getArchiveSequence() != 0) {
+          return new BaseSearch(manifest, readFailure);
+        }
+      } catch (IOException failure) {
+        if (!(failure instanceof InvalidBackupException)) {
+          readFailure = ArchiveClient.describeFailure(failure);
+        }
       }
     }
-    return null;
+    return new BaseSearch(null, readFailure);
   }
 
   private boolean leadsPast(BackupManifest base, long unloadableSequence) {
@@ -244,6 +261,11 @@ final class StandbyFollower {
         reads.add(repository -> repository.getArchive(primaryId).verifyObject(object));
         sequences.add(record.getSequence());
       }
+    }
+    if (scan.hasFailedRead()) {
+      // The check tells an unreadable record from an outage. The next scan takes a readable one.
+      reads.add(repository -> repository.getArchive(primaryId).findRecord(scan.endSequence()));
+      sequences.add(scan.endSequence());
     }
     new FileCheck(
             archive,

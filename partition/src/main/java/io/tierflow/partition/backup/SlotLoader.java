@@ -198,6 +198,10 @@ final class SlotLoader {
       proposeEntry(serializeEntry(deletion, start), start, null);
     }
     archive = openArchive(restore);
+    if (restore.hasStandby()) {
+      // A newer backup can replace such a file.
+      archive.detectUnreadableFiles();
+    }
     steps = new StepQueue(archive, restore, slots, requireNonNull(proposed), this::continueLoad);
   }
 
