@@ -84,24 +84,13 @@ final class IndexFreshness {
     return start;
   }
 
-  long getMonotonicMillis() {
+  private long getMonotonicMillis() {
     return NANOSECONDS.toMillis(monotonicNanos.getAsLong());
   }
 
   /** Returns the checkpoint of the changes that are committed now. */
   synchronized long getCheckpoint() {
     return metadata.getCheckpoint();
-  }
-
-  /**
-   * Returns whether the index has all that was committed at {@code monotonicMillis}. The checkpoint
-   * that this node knew then is no proof, because its metadata can be old.
-   */
-  synchronized boolean hasEventsUntil(IndexPosition position, long monotonicMillis) {
-    Map.Entry<Long, Start> next =
-        startByCheckpoint.floorEntry(position.cursor().getCheckpoint() + 1);
-    return next != null
-        && next.getValue().arrivalMillis() - next.getValue().delayMillis() > monotonicMillis;
   }
 
   /** Refuses an index that has yet to learn of a restore, or that the history was turned on. */

@@ -19,14 +19,26 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers the gateways' searches from one index. Thread-safe. */
+/**
+ * Answers the gateways' searches from one index. Thread-safe.
+ *
+ * @param checkpoints see {@link CheckpointReader#readCheckpoint}
+ */
 record IndexSearches(
-    Searches searches, IndexFreshness freshness, Writer writer, Executor pool, Duration timeout) {
+    Searches searches,
+    IndexFreshness freshness,
+    Supplier<Future<Long>> checkpoints,
+    Writer writer,
+    Executor pool,
+    Duration timeout) {
   /** What searches ask of the index's writer. An export's does nothing. */
   interface Writer {
     /** Runs {@code callback} once the index has all that {@code slot} has committed, if ever. */
@@ -78,7 +90,7 @@ record IndexSearches(
     private final SearchQuery query;
     private final Consumer<SearchAnswer> callback;
     private final long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    private final long startMillis = freshness.getMonotonicMillis();
+    private @Nullable Future<Long> requiredCheckpoint;
     private volatile boolean isSlotRefreshed;
     private boolean hasRequiredEvents;
     private long retryMillis = MIN_RETRY_MILLIS;
@@ -136,7 +148,10 @@ record IndexSearches(
       } else {
         freshness.requireCurrentIndex(position);
       }
-      hasRequiredEvents |= freshness.hasEventsUntil(position, startMillis);
+      hasRequiredEvents |=
+          requiredCheckpoint != null
+              && requiredCheckpoint.state() == Future.State.SUCCESS
+              && position.cursor().getCheckpoint() >= requiredCheckpoint.resultNow();
     }
 
     private boolean needsEnd() {
@@ -163,6 +178,9 @@ record IndexSearches(
     }
 
     private void scheduleAttempt() {
+      if (requiredCheckpoint == null || requiredCheckpoint.state() == Future.State.FAILED) {
+        requiredCheckpoint = checkpoints.get();
+      }
       long delayMillis = retryMillis;
       retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
       CompletableFuture<Boolean> wakeUp = new CompletableFuture<>();

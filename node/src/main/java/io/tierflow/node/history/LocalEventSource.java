@@ -71,7 +71,11 @@ final class LocalEventSource {
 
   /** {@code callback} runs on the loop. */
   void submitOperation(HistoryOperation.Builder operation, Consumer<ControlResponse> callback) {
-    ControlRequest request = ControlRequest.newBuilder().setHistory(operation).build();
+    submitRequest(ControlRequest.newBuilder().setHistory(operation).build(), callback);
+  }
+
+  /** {@code callback} runs on the loop. */
+  void submitRequest(ControlRequest request, Consumer<ControlResponse> callback) {
     loop.execute(
         () -> core.getControlPlane().submitRequest(request, CONTROL_TIMEOUT_MILLIS, callback));
   }

@@ -102,6 +102,7 @@ public final class NodeHistory {
   private final LocalEventSource source;
   private final EventsService service;
   private final SearchCalls searchCalls;
+  private final CheckpointReader checkpoints;
 
   /** One thread, so that a writer has closed its file before the next one opens it. */
   private final ExecutorService writers =
@@ -149,6 +150,7 @@ public final class NodeHistory {
     this.space = new IndexSpace(diskSpace);
     this.source = new LocalEventSource(loop, core);
     this.service = new EventsService(source);
+    this.checkpoints = new CheckpointReader(loop, source::submitRequest, freshness::getCheckpoint);
     SqliteDatabase.setLibraryDirectory(dataDirectory);
     if (Files.isDirectory(directory)) {
       try (Stream<Path> files = Files.list(directory)) {
@@ -171,7 +173,12 @@ public final class NodeHistory {
 
   private IndexSearches createSearches(Database database, IndexSearches.Writer writer) {
     return new IndexSearches(
-        new Searches(database, SEARCH_TIMEOUT), freshness, writer, searchPool, SEARCH_TIMEOUT);
+        new Searches(database, SEARCH_TIMEOUT),
+        freshness,
+        checkpoints::readCheckpoint,
+        writer,
+        searchPool,
+        SEARCH_TIMEOUT);
   }
 
   private String describeStall() {

@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,23 @@ class IndexSearchesTest {
   }
 
   @Test
+  void checkpointThatArrivesAfterASteadyDelayDeniesNoKey() throws Exception {
+    elapsedMillis += 1_500;
+    raiseCheckpoints(2);
+    elapsedMillis += CHECKPOINT_MILLIS - 1_000;
+    metadata
+        .setCheckpoint(metadata.getCheckpoint() + 1)
+        .setCheckpointTimeMillis(metadata.getCheckpointTimeMillis() + CHECKPOINT_MILLIS);
+    writeEvents();
+    var answer = submitQuery(Kind.GET_ITEM, KEY + 1, Duration.ofMillis(900));
+
+    elapsedMillis += 1_000;
+    freshness.onMetadata(metadata.build());
+
+    assertThat(answer.get(1, MINUTES).getStatus()).isEqualTo(UNAVAILABLE);
+  }
+
+  @Test
   void waitsForAnEndThatTheEngineRecordsLater() throws Exception {
     refresher = Runnable::run;
     assertThat(submitQuery(Kind.GET_ENDED_ITEM, KEY, SHORT_TIMEOUT).get(1, MINUTES).getStatus())
@@ -277,6 +295,11 @@ class IndexSearchesTest {
     }
   }
 
+  /** The control leader has {@link #metadata}, which the node may lack. */
+  private Future<Long> readCheckpoint() {
+    return CompletableFuture.completedFuture(metadata.getCheckpoint());
+  }
+
   private Path getFile() {
     return directory.resolve("index.sqlite");
   }
@@ -306,6 +329,7 @@ class IndexSearchesTest {
           }
         };
     Searches searches = new Searches(new SqliteDatabase(getFile()), LONG_TIMEOUT);
-    return new IndexSearches(searches, freshness, writer, Runnable::run, timeout);
+    return new IndexSearches(
+        searches, freshness, this::readCheckpoint, writer, Runnable::run, timeout);
   }
 }
