@@ -32,6 +32,24 @@ class UnjoinedNodeTest {
     }
   }
 
+  @Test
+  void answersABatchFilterOfFeatureLevel5AsUnavailable() throws Exception {
+    try (ServerFixture fixture =
+            new ServerFixture(ClientServerSettings.createPlaintext("127.0.0.1", 0, 0), false);
+        CamundaClient client = fixture.createClient(true)) {
+      fixture.monotonicOffsetNanos = SECONDS.toNanos(5);
+      var cancellation =
+          client
+              .newCreateBatchOperationCommand()
+              .processInstanceCancel()
+              .filter(filter -> filter.parentProcessInstanceKey(key -> key.neq(7L)));
+
+      assertThatThrownBy(cancellation::execute)
+          .isInstanceOfSatisfying(
+              ProblemException.class, problem -> assertThat(problem.code()).isEqualTo(503));
+    }
+  }
+
   /** Clients retry 503. The node cannot know yet whether the cluster has an index. */
   @Test
   void answersSearchesOfTheIndexAsUnavailable() throws Exception {

@@ -5,6 +5,7 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.validation.BatchFilterLevels;
 import io.tierflow.gateway.validation.BatchRequests;
+import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
@@ -20,6 +21,7 @@ import io.tierflow.protocol.schema.Response;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The operations on batches that take several requests. One object serves one client's call. */
 public final class BatchCalls {
@@ -31,14 +33,14 @@ public final class BatchCalls {
 
   private final Sender sender;
   private final Consumer<CallResult> callback;
-  private final int featureLevel;
+  private final IntSupplier featureLevel;
 
   /** For a cluster at the highest feature level. */
   public BatchCalls(Sender sender, Consumer<CallResult> callback) {
-    this(sender, callback, FeatureLevels.SUPPORTED.getMax());
+    this(sender, callback, FeatureLevels.SUPPORTED::getMax);
   }
 
-  private BatchCalls(Sender sender, Consumer<CallResult> callback, int featureLevel) {
+  private BatchCalls(Sender sender, Consumer<CallResult> callback, IntSupplier featureLevel) {
     this.featureLevel = featureLevel;
     this.sender = sender;
     this.callback = callback;
@@ -61,7 +63,7 @@ public final class BatchCalls {
               onResult);
         },
         callback,
-        api.getMetadata().getFeatureLevel());
+        api::getFeatureLevel);
   }
 
   /** With the key 0, the response has all batches. */
@@ -78,7 +80,6 @@ public final class BatchCalls {
    */
   public void createBatch(BatchDefinition definition) {
     BatchRequests.checkDefinition(definition);
-    BatchFilterLevels.checkFilter(definition, featureLevel);
     collectBounds(BatchChange.Creation.newBuilder().setDefinition(definition), new BitSet());
   }
 
@@ -103,10 +104,7 @@ public final class BatchCalls {
   private void collectBounds(BatchChange.Creation.Builder creation, BitSet boundSlots) {
     int slot = boundSlots.nextClearBit(0);
     if (slot == Slots.COUNT) {
-      sender.sendRequest(
-          Requests.addressToSlot(
-              Request.newBuilder().setChangeBatch(BatchChange.newBuilder().setCreate(creation))),
-          callback);
+      sendCreation(creation);
       return;
     }
     sendQuery(
@@ -129,6 +127,28 @@ public final class BatchCalls {
               .setCounter(answer.getKeyBound().getCounter());
           collectBounds(creation, boundSlots);
         });
+  }
+
+  /**
+   * Every partition has answered with its feature level by now. Before that, a node that has not
+   * joined or is behind knows only a lower one.
+   */
+  private void sendCreation(BatchChange.Creation.Builder creation) {
+    int level = featureLevel.getAsInt();
+    try {
+      BatchFilterLevels.checkFilter(creation.getDefinition(), level);
+    } catch (InvalidRequestException e) {
+      callback.accept(
+          CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      return;
+    }
+    if (level < 5) {
+      creation.getDefinitionBuilder().clearIncludesCalledInstances();
+    }
+    sender.sendRequest(
+        Requests.addressToSlot(
+            Request.newBuilder().setChangeBatch(BatchChange.newBuilder().setCreate(creation))),
+        callback);
   }
 
   private void collectItems(BatchQuery.Items query, BatchAnswer.Builder page) {

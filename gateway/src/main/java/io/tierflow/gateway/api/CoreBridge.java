@@ -59,6 +59,10 @@ public final class CoreBridge {
         || core.getSearchCalls().hasIndex(core.getMetadata().getHistory().getSettings());
   }
 
+  int getFeatureLevel() {
+    return core.getFeatureLevel();
+  }
+
   Metadata getMetadata() {
     return core.getMetadata();
   }

@@ -172,7 +172,7 @@ public record BatchRoutes(ClientApi api) {
   private BatchDefinition.Builder parseInstanceResolution(HttpCall call, JsonBody body) {
     return BatchDefinition.newBuilder()
         .setResolveWithRetries(takeRetries(body))
-        .setIncludesCalledInstances(api.getMetadata().getFeatureLevel() >= 5)
+        .setIncludesCalledInstances(true)
         .setFilter(
             InstanceFilter.newBuilder()
                 .addConditions(
