@@ -28,6 +28,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -42,11 +43,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens that expire during a call, and calls that wait for their audit record. */
 @Timeout(60)
 class OpenCallAccessTest implements CallRecorder {
-  /** A token has the form CALLER-NUMBER:ROLE,ROLE. */
+  /** A token has the form CALLER-NUMBER:ROLE,ROLE. A higher number expires later. */
   private static final String TOKEN = "worker-1:client";
 
   private static final String AUDITED_TOKEN = "audited-1";
@@ -156,6 +158,28 @@ class OpenCallAccessTest implements CallRecorder {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"other-9:client", "worker-9:viewer", TOKEN})
+  void renewalOutlastsALaterCallWithAnotherToken(String laterToken) throws Exception {
+    OpenCall stream = openCall(GatewayGrpc.getStreamActivatedJobsMethod(), STREAM, TOKEN);
+    fixture.waitForWorkers(1);
+    requestTopology("worker-2:client");
+    requestTopology(laterToken);
+    String witnessToken = "witness-1:client";
+    OpenCall witness = openCall(FeedService.PUBLISH_MESSAGES, null, witnessToken);
+    requestTopology(laterToken);
+
+    // One check visits the calls in order, so the end of the witness follows that of the stream.
+    expiredTokens.add(TOKEN);
+    expiredTokens.add(witnessToken);
+    assertThat(witness.end().get()).isEqualTo(UNAUTHENTICATED);
+    requestTopology("other-1:client");
+
+    assertThat(stream.end()).isNotDone();
+    expiredTokens.add("worker-2:client");
+    assertThat(stream.end().get()).isEqualTo(UNAUTHENTICATED);
+  }
+
+  @ParameterizedTest
   @CsvSource({"OK, 200, 2", "UNAVAILABLE, 503, 0"})
   void callIsAppliedOnlyAfterItsRecord(Status.Code recordStatus, int httpStatus, int appliedCount)
       throws Exception {
@@ -194,6 +218,7 @@ class OpenCallAccessTest implements CallRecorder {
             token.replaceFirst("-.*", ""),
             Set.of(token.replaceFirst("[^:]*:?", "").split(",")),
             Set.of("client"),
+            Instant.ofEpochSecond(Long.parseLong(token.replaceAll("\\D", ""))),
             () -> {
               if (!expiredTokens.contains(token)) {
                 return Status.OK;
@@ -205,7 +230,7 @@ class OpenCallAccessTest implements CallRecorder {
 
   private void expireToken() throws Exception {
     expiredTokens.add(TOKEN);
-    // One check tries the call's token twice, and the connection's latest one.
+    // One check tries the call's token twice.
     waitForFailedChecks(4);
   }
 

@@ -126,6 +126,7 @@ public final class AccessControl implements GrpcAuthorizer, HttpFilter {
             identity.subject(),
             identity.roles(),
             permission.getRoles(),
+            identity.expiry(),
             () ->
                 jwtVerifier.verifyToken(token) instanceof Refusal(Status status)
                     ? status

@@ -21,7 +21,6 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.grpc.Status;
 import io.tierflow.node.security.Authentication.Refusal;
 import java.text.ParseException;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Date;
@@ -53,8 +52,8 @@ final class JwtVerifier {
           Status.UNAVAILABLE.withDescription(
               "The node has not yet fetched the token's key from the provider. Repeat the call"));
 
-  /** It holds until {@code expiry}, and only while the provider's keys are {@code keys}. */
-  private record Verification(Identity identity, Instant expiry, JWKSet keys) {}
+  /** It holds until its identity expires, and only while the provider's keys are {@code keys}. */
+  private record Verification(Identity identity, JWKSet keys) {}
 
   private final OidcSettings settings;
   private final ProviderKeys providerKeys;
@@ -90,7 +89,7 @@ final class JwtVerifier {
     Verification cached = verificationByToken.getIfPresent(token);
     if (cached != null
         && cached.keys().equals(snapshot.keys())
-        && clock.instant().isBefore(cached.expiry())) {
+        && clock.instant().isBefore(cached.identity().expiry())) {
       return cached.identity();
     }
     try {
@@ -135,9 +134,12 @@ final class JwtVerifier {
       throw failure;
     }
     Identity identity =
-        new Identity(claims.getSubject(), findName(claimTree), findRoles(claimTree));
-    verificationByToken.put(
-        token, new Verification(identity, claims.getExpirationTime().toInstant(), snapshot.keys()));
+        new Identity(
+            claims.getSubject(),
+            findName(claimTree),
+            findRoles(claimTree),
+            claims.getExpirationTime().toInstant());
+    verificationByToken.put(token, new Verification(identity, snapshot.keys()));
     return identity;
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,9 @@ final class Tokens {
   private static Identity createIdentity(String token, Role role) {
     String digest = Hashing.sha256().hashString(token, ISO_8859_1).toString();
     return new Identity(
-        "sha256:" + digest.substring(0, FINGERPRINT_LENGTH), role.getTokenFileName(), Set.of(role));
+        "sha256:" + digest.substring(0, FINGERPRINT_LENGTH),
+        role.getTokenFileName(),
+        Set.of(role),
+        Instant.MAX);
   }
 }

@@ -88,14 +88,15 @@ class JwtVerifierTest {
   @Test
   void onlyPrefixedNamesAreRoles() throws Exception {
     List<String> names = List.of("operator", "tierflow-reader", "tierflow-client", "tierflow-x");
-    Identity expected = new Identity("id-1", "worker", Set.of(Role.CLIENT, Role.READER));
+    Identity expected =
+        new Identity("id-1", "worker", Set.of(Role.CLIENT, Role.READER), START.plusSeconds(300));
 
     for (Object claim : List.of(names, String.join(" ", names))) {
       assertThat(verifier.verifyToken(signToken(key, createClaims().claim("roles", claim))))
           .isEqualTo(expected);
     }
     assertThat(verifier.verifyToken(signToken(key, createClaims())))
-        .isEqualTo(new Identity("id-1", "worker", Set.of()));
+        .isEqualTo(new Identity("id-1", "worker", Set.of(), expected.expiry()));
   }
 
   @Test
