@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -22,13 +23,30 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("process")
 class ReturningNodeTest {
   private static final int INSTANCE_COUNT = 50;
+  private static final int LOG_RETENTION_BYTES = 32 << 20;
+
+  /** A lower bound of what one write adds to the log, even if that compresses it. */
+  private static final int VARIABLE_BYTES = 500_000;
+
+  private static final int WRITES_PER_CHECK = 4;
+  private static final long SNAPSHOT_QUARTER_BYTES = 4_000_000;
+  private static final String INSTALLATION_LINE = "Group 1 on node 2 installed a snapshot";
 
   /**
-   * A sender starts at an eighth of the rate, and stays there on a busy machine. The 16 MB take
-   * about 6 s, so that status shows them, and 32 s at most.
+   * The 16 MB take over 15 s, which the writes need on a busy machine. There a sender can stay at
+   * an eighth of the rate, so each quarter of the snapshot has its own timeout, and takes 32 s at
+   * most.
    */
   private static final Map<String, String> SETTINGS =
-      Map.of("partitions", "1", "log-retention", "32MiB", "snapshot-rate", "4MiB", "warm-up", "0s");
+      Map.of(
+          "partitions",
+          "1",
+          "log-retention",
+          (LOG_RETENTION_BYTES >> 20) + "MiB",
+          "snapshot-rate",
+          "1MiB",
+          "warm-up",
+          "0s");
 
   @TempDir Path directory;
 
@@ -46,16 +64,26 @@ class ReturningNodeTest {
       NodeEndpoints node = NodeEndpoints.forNode(cluster, 2);
       NodeEndpoints observer = NodeEndpoints.forNode(cluster, 0);
       waitUntil("status shows a part of the snapshot", () -> getReceivedBytes(observer) > 0);
-      waitUntil(
-          "node 2 is ready",
-          () -> {
-            // The writes during the snapshot must exceed log-retention.
-            IntStream.range(0, 8).forEach(id -> setLargeVariable(client, key, id));
-            return node.fetchStatusCode("/health/ready") == 200;
-          });
+      Path logFile = cluster.cluster.getNode(2).getLogFile();
+      AtomicLong writtenBytes = new AtomicLong();
+      for (int quarter = 1; quarter <= 4; quarter++) {
+        long minBytes = quarter < 4 ? quarter * SNAPSHOT_QUARTER_BYTES : Long.MAX_VALUE;
+        waitUntil(
+            "node 2 is ready, or has quarter %d of the snapshot".formatted(quarter),
+            () -> {
+              IntStream.range(0, WRITES_PER_CHECK).forEach(id -> setLargeVariable(client, key, id));
+              if (!Files.readString(logFile).contains(INSTALLATION_LINE)) {
+                writtenBytes.addAndGet(WRITES_PER_CHECK * VARIABLE_BYTES);
+              }
+              return node.fetchStatusCode("/health/ready") == 200
+                  || getReceivedBytes(observer) >= minBytes;
+            });
+      }
 
-      assertThat(Files.readString(cluster.cluster.getNode(2).getLogFile()))
-          .containsOnlyOnce("Group 1 on node 2 installed a snapshot");
+      assertThat(writtenBytes.get())
+          .as("bytes written during the transfer of the snapshot")
+          .isGreaterThan(LOG_RETENTION_BYTES);
+      assertThat(Files.readString(logFile)).containsOnlyOnce(INSTALLATION_LINE);
       cluster.faults.killNodes(List.of(1));
       DiskWorkload.createInstance(client, INSTANCE_COUNT + 1);
       restartAndLoseTheSecondVoter(cluster, client);
@@ -98,7 +126,7 @@ class ReturningNodeTest {
   }
 
   private static void setLargeVariable(CamundaClient client, long instanceKey, int id) {
-    byte[] incompressibleBytes = new byte[500_000];
+    byte[] incompressibleBytes = new byte[VARIABLE_BYTES];
     new Random(id).nextBytes(incompressibleBytes);
     client
         .newSetVariablesCommand(instanceKey)
