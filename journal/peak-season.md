@@ -79,4 +79,4 @@ At the former 4 MiB/s, which applied from twelve moves on, the limit alone would
 
 ## Leaderships by load
 
-Not built. A leadership already has four reasons to move, and the first run saw some move there and back within 6 s. Here the busiest survivor led three of eight partitions with 1.5 vCPUs idle, so balancing would have changed nothing at this load.
+Not built. A leadership already has four reasons to move, and the first run saw some move there and back within 6 s. Here the busiest survivor led three of eight partitions with 1.5 vCPUs idle, so balancing would have changed nothing at this load. It was [built later](leader-balance.md), for 48 nodes.

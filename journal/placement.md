@@ -34,7 +34,7 @@ The second rank was at first arbitrary. [On 48 machines](where-the-time-goes.md)
 | By the leader counts when the group was created | 4, 3 and 4 | 9 of 48 |
 | Balanced by single swaps | 3, 3 and 3 | 5 of 48 |
 
-The best possible is 2 for a zone. That needs chains of swaps and other replica sets, and was not built. On three nodes with 16 partitions, the worst case fell from 9 to 8.
+The best possible is 2 for a zone. That needs chains of swaps, which [the balance of inherited leaderships](leader-balance.md) later added. On three nodes with 16 partitions, the worst case fell from 9 to 8.
 
 [Zones](zones.md) later changed the control group's size and the replacement.
 
