@@ -103,6 +103,7 @@ public final class NodeProcess {
     monitoring = new Monitoring(context.loop(), core, events);
     addDiskMeters(monitoring, directory, diskSpace);
     monitoring.addLoopMeters(threads.loopPool);
+    io.tierflow.runtime.Trial.start();
     core.setSurgeListener(threads.loopPool::prepareForSurge);
     history =
         new NodeHistory(

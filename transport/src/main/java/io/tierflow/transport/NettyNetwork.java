@@ -213,6 +213,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
   }
 
+  private final List<Runnable> deferredFlushes = new java.util.ArrayList<>();
+
+  void deferFlush(Runnable flush) {
+    if (deferredFlushes.isEmpty()) {
+      long roundNanos = Math.max(1, io.tierflow.runtime.Trial.roundNanos);
+      loop.schedule(roundNanos - loop.getMonotonicNanos() % roundNanos, () -> {
+        deferredFlushes.forEach(Runnable::run);
+        deferredFlushes.clear();
+      });
+    }
+    deferredFlushes.add(flush);
+  }
+
   NettyEventLoop getLoop() {
     return loop;
   }

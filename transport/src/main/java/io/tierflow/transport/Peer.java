@@ -62,8 +62,22 @@ final class Peer {
     if (!queue.offerEnvelope(envelope)) {
       network.logWarning("Dropping messages for node " + nodeId + ": its send queue is full");
     }
-    requestFlush();
+    if (io.tierflow.runtime.Trial.roundNanos > 0
+        && (envelope.hasRequests() || envelope.hasResponses() || envelope.hasSlotCommands() || envelope.hasLinkReport())) {
+      if (!isDeferred) {
+        isDeferred = true;
+        network.deferFlush(() -> {
+          isDeferred = false;
+          requestFlush();
+        });
+      }
+    } else {
+      requestFlush();
+    }
   }
+
+  private boolean isDeferred;
+  private int rtoMicros = 200_000;
 
   void requestFlush() {
     if (!flushRequested) {
@@ -123,6 +137,15 @@ final class Peer {
       queue.restartFragments();
     }
     Channel channel = connection.getChannel();
+    if (rtoMicros != io.tierflow.runtime.Trial.rtoMicros) {
+      rtoMicros = io.tierflow.runtime.Trial.rtoMicros;
+      try {
+        channel.config().setOption(new io.netty.channel.unix.IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45), rtoMicros);
+      } catch (RuntimeException e) {
+        network.logWarning("TRIAL " + e);
+      }
+    }
+    io.tierflow.runtime.Trial.addCount("writes", 1);
     for (int writeCount = 0; !queue.isEmpty() && channel.isWritable(); writeCount++) {
       if (writeCount == MAX_WRITES_PER_ITERATION) {
         network.getLoop().execute(this::requestFlush);

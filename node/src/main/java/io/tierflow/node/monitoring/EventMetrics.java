@@ -67,6 +67,9 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   @Override
   public void onCallFinished(Request.CommandCase command, Outcome outcome, long latencyNanos) {
     counterByOutcome.computeIfAbsent(outcome, this::createOutcomeCounter).increment();
+    if (command == Request.CommandCase.PUBLISH_MESSAGE) {
+      io.tierflow.runtime.Trial.addCount(BUCKETS[Math.clamp((int) (6 * Math.log(latencyNanos / 1e6)), 0, 63)], 1);
+    }
     // The wait for a result lasts as long as the instance does, so it is not a cluster latency.
     if (command != Request.CommandCase.AWAIT_RESULT) {
       timerByCommand
@@ -78,7 +81,13 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   @Override
   public void onCallSampled(long latencyNanos, Map<CallStage, Long> nanosByStage) {
     stageCounters.recordSample(latencyNanos, nanosByStage);
+    String prefix = latencyNanos > 100_000_000 ? "slow." : "fast.";
+    io.tierflow.runtime.Trial.addCount(prefix + "count", 1);
+    nanosByStage.forEach((stage, nanos) -> io.tierflow.runtime.Trial.addCount(prefix + stage, nanos));
   }
+
+  private static final String[] BUCKETS =
+      java.util.stream.IntStream.range(0, 64).mapToObj(index -> "h" + index).toArray(String[]::new);
 
   @Override
   public void onEngineStarted(int partitionId, long term) {

@@ -163,11 +163,12 @@ public final class CommitPipeline {
    * partition. See journal/movable-loops.md.
    */
   public void proposeBatch() {
-    if (unreleasedBatchCount == 0) {
+    if (unreleasedBatchCount == 0
+        && environment.context.loop().getMonotonicNanos() - lastProposalNanos >= io.tierflow.runtime.Trial.commitNanos) {
       proposeWithoutDelay();
     } else if (holdTimer == null && hasPendingBatch()) {
       EventLoop loop = environment.context.loop();
-      long delayNanos = lastProposalNanos + MAX_HOLD_NANOS - loop.getMonotonicNanos();
+      long delayNanos = lastProposalNanos + io.tierflow.runtime.Trial.holdNanos - loop.getMonotonicNanos();
       holdTimer = loop.schedule(Math.max(0, delayNanos), this::proposeWithoutDelay);
     }
   }
@@ -239,6 +240,8 @@ public final class CommitPipeline {
     long nowNanos = environment.context.loop().getMonotonicNanos();
     long commitNanos = nowNanos - proposalNanos;
     environment.congestion.recordCommit(commitNanos);
+    io.tierflow.runtime.Trial.addCount("commits." + leader.getGroupId(), 1);
+    io.tierflow.runtime.Trial.addCount("commitNanos", commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
     batchEffects.attachTimings(proposalNanos, commitNanos);
     batchEffects.releaseEffects(
