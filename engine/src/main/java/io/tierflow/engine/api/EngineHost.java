@@ -61,6 +61,14 @@ public interface EngineHost {
     return 0;
   }
 
+  /**
+   * Returns the longest time for which a command between slots has recently been queued, here or at
+   * a partition that sends commands here.
+   */
+  default long getSlotCommandDelayMillis() {
+    return 0;
+  }
+
   boolean ownsSlot(int slot);
 
   /** Returns the partition to which commands for {@code slot} are sent now. It may be outdated. */

@@ -18,6 +18,12 @@ final class HeldCalls {
   /** Most holds end sooner, and then cost no message. */
   private static final long NOTICE_DELAY_MILLIS = 30;
 
+  /**
+   * A call that waits only for queues is load, and keeps its gateway's credit. Its command and the
+   * answer each pass one queue, and may first wait in the outbox or cause a further round.
+   */
+  private static final int QUEUE_DELAYS_PER_HOLD = 4;
+
   private final EngineHost host;
   private final int maxCallCount;
 
@@ -102,7 +108,11 @@ final class HeldCalls {
   }
 
   void onTick() {
-    while (isFirstOlder(unannounced, NOTICE_DELAY_MILLIS)) {
+    long noticeDelayMillis =
+        Math.min(
+            NOTICE_DELAY_MILLIS + QUEUE_DELAYS_PER_HOLD * host.getSlotCommandDelayMillis(),
+            Limits.MAX_RETRY_MILLIS);
+    while (isFirstOlder(unannounced, noticeDelayMillis)) {
       Registration registration = unannounced.removeFirst();
       announced.add(registration);
       sendResponse(

@@ -88,6 +88,11 @@ public final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public long getSlotCommandDelayMillis() {
+    return state.pipeline.slotCommandDelays.getPeakDelayMillis(getMonotonicMillis());
+  }
+
+  @Override
   public boolean ownsSlot(int slot) {
     return state.directory.isServing(slot);
   }
@@ -195,7 +200,7 @@ public final class PartitionEngineHost implements EngineHost {
   public void sendCommittedJobEvents(GatewayId gateway, List<JobEvent> events) {
     EffectBatch batch = new EffectBatch();
     batch.addJobEventSource(gateway, () -> events);
-    batch.releaseEffects(state.environment, state.leader, state.counters, (_, _) -> 0);
+    batch.releaseEffects(state.environment, state.leader, state.counters, 0, (_, _) -> 0);
   }
 
   @Override

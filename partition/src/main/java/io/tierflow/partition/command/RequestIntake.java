@@ -97,6 +97,8 @@ public final class RequestIntake {
    * senders' timeout would lengthen the queue.
    */
   public void acceptSlotCommands(int fromNodeId, SlotCommandBatch batch) {
+    long nowMillis = state.environment.getMonotonicMillis();
+    state.pipeline.slotCommandDelays.recordDelay(batch.getQueueDelayMillis(), nowMillis);
     if (!exceedsQueueShare(SLOT_COMMAND_QUEUE_SHARE_PERCENT)) {
       for (SlotCommand command : batch.getCommandsList()) {
         SlotCommandId id =
@@ -277,6 +279,9 @@ public final class RequestIntake {
 
     @Override
     void onDequeued() {
+      long nowMillis = state.scheduler.getRunStartMillis();
+      state.pipeline.slotCommandDelays.recordLocalDelay(
+          Math.clamp(nowMillis - arrivalNanos / 1_000_000, 0, Integer.MAX_VALUE), nowMillis);
       if (id != null) {
         queuedSlotCommandIds.remove(id);
       }

@@ -36,6 +36,8 @@ public final class CommitPipeline {
 
   private record ApplyWaiter(long index, Runnable action) {}
 
+  public final SlotCommandDelays slotCommandDelays = new SlotCommandDelays();
+
   private final PartitionEnvironment environment;
   private final LeaderSession session;
   private final BatchCompressor compressor = new BatchCompressor();
@@ -246,6 +248,7 @@ public final class CommitPipeline {
         environment,
         leader,
         counters,
+        slotCommandDelays.getLocalDelayMillis(environment.getMonotonicMillis()),
         (nodeId, responseCount) ->
             creditGrants.grantCredit(
                 nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));

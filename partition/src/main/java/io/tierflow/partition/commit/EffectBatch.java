@@ -97,6 +97,7 @@ public final class EffectBatch {
       PartitionEnvironment environment,
       LeaderHint leader,
       PartitionCounters counters,
+      int queueDelayMillis,
       IntBinaryOperator grantCredit) {
     interruptExpiredResponses(environment.getMonotonicMillis());
     for (JobEventSource source : jobEventSources) {
@@ -126,7 +127,10 @@ public final class EffectBatch {
               counters.causalContext.createEnvelope().setResponses(effects.batch).build());
     }
     if (!slotCommands.isEmpty()) {
-      sendSlotCommands(environment, counters.causalContext);
+      sendSlotCommands(
+          environment,
+          counters.causalContext,
+          counters.causalContext.getFeatureLevel() >= 5 ? queueDelayMillis : 0);
     }
     actions.forEach(Runnable::run);
   }
@@ -156,7 +160,7 @@ public final class EffectBatch {
     return effects.batch;
   }
 
-  private void sendSlotCommands(PartitionEnvironment environment, CausalContext causalContext) {
+  private void sendSlotCommands(PartitionEnvironment environment, CausalContext causalContext, int queueDelayMillis) {
     Map<Integer, List<SlotCommand>> commandsByPartition = new TreeMap<>();
     for (SlotCommand command : slotCommands) {
       int partitionId = environment.routingTable.getPartitionId(command.getSlot());
@@ -166,7 +170,7 @@ public final class EffectBatch {
     }
     commandsByPartition.forEach((partitionId, commands) -> {
       for (int start = 0; start < commands.size(); ) {
-        SlotCommandBatch.Builder batch = SlotCommandBatch.newBuilder().setPartitionId(partitionId);
+        SlotCommandBatch.Builder batch = SlotCommandBatch.newBuilder().setPartitionId(partitionId).setQueueDelayMillis(queueDelayMillis);
         for (int bytes = 0; start < commands.size() && bytes <= Limits.BATCH_BYTES; start++) {
           batch.addCommands(commands.get(start));
           bytes += commands.get(start).getSerializedSize();
