@@ -40,6 +40,7 @@ final class HeldCalls {
     private final long instanceKey;
     private final int sizeBytes;
     private final Runnable onExpiry;
+    private boolean isRunningSteps;
     private final long startMillis = host.getMonotonicMillis();
 
     private Registration(GatewayCall call, long instanceKey, int sizeBytes, Runnable onExpiry) {
@@ -47,6 +48,10 @@ final class HeldCalls {
       this.instanceKey = instanceKey;
       this.sizeBytes = sizeBytes;
       this.onExpiry = onExpiry;
+    }
+
+    void markRunningSteps() {
+      isRunningSteps = true;
     }
 
     /** Returns false if the registration had ended already. */
@@ -120,6 +125,7 @@ final class HeldCalls {
           Response.newBuilder()
               .setStatus(Response.Status.HELD)
               .setKey(registration.instanceKey)
+              .setIsRunningSteps(registration.isRunningSteps)
               .build());
     }
     while (isFirstOlder(announced, Limits.MAX_RETRY_MILLIS)) {

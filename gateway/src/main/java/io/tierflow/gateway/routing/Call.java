@@ -9,6 +9,7 @@ import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.PublicationAnswers;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestOrBuilder;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,12 @@ final class Call {
 
   long sentNanos;
   long notBeforeNanos;
+
+  /** The limit that the attempt in flight uses, or for which this call waits. */
+  StartLimits.@Nullable Limit startLimit;
+
+  /** The leader holds the attempt in flight while it runs the first steps of a new instance. */
+  boolean isRunningSteps;
 
   /** Set if the leader has reported the timing of the latest attempt. */
   @Nullable CallSample sample;
@@ -80,6 +87,10 @@ final class Call {
 
   Request.CommandCase getCommand() {
     return request.getCommandCase();
+  }
+
+  RequestOrBuilder getRequest() {
+    return request;
   }
 
   int getSlot() {

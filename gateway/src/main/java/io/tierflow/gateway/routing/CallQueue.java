@@ -2,6 +2,7 @@ package io.tierflow.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.CreditGrants;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +38,8 @@ final class CallQueue {
   private final Set<Call> inFlight = new LinkedHashSet<>();
   private final Map<Integer, ConcurrencyLimit> concurrencyLimits = new HashMap<>();
 
+  final StartLimits startLimits = new StartLimits(this::queueCall);
+
   /** The calls in flight that use credit. Searches, result waits and held calls do not. */
   private final CallBudget window = new CallBudget();
 
@@ -61,7 +64,7 @@ final class CallQueue {
   }
 
   boolean isEmpty() {
-    return queued.isEmpty() && inFlight.isEmpty();
+    return queued.isEmpty() && inFlight.isEmpty() && startLimits.getWaitingCount() == 0;
   }
 
   boolean hasQueuedCalls() {
@@ -85,9 +88,9 @@ final class CallQueue {
     inheritedCreditEndNanos = nowNanos + 2 * CreditGrants.TARGET_DELAY_NANOS;
   }
 
-  /** Returns the number of calls that wait for credit or for their slot. */
+  /** Returns the number of calls that wait for credit, for their slot or for their process. */
   int getBacklogCount() {
-    return Math.max(0, getLoadCount() - credit) + slotBacklogCount;
+    return Math.max(0, getLoadCount() - credit) + slotBacklogCount + startLimits.getWaitingCount();
   }
 
   /** Returns the number of calls that the leader must answer before a new one. */
@@ -100,11 +103,11 @@ final class CallQueue {
   }
 
   /**
-   * Returns whether {@code call} would wait behind others of its slot, or behind other searches.
+   * Returns whether {@code call} would wait behind others of its slot or process, or behind other searches.
    */
   boolean isAtConcurrencyLimit(Call call) {
     ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(call));
-    return limit != null && limit.hasWaiting();
+    return (limit != null && limit.hasWaiting()) || startLimits.hasWaitingCalls(call);
   }
 
   /** Returns one slot whose calls wait for its concurrency limit, or -1. */
@@ -128,7 +131,7 @@ final class CallQueue {
     } else if (queued.remove(call)) {
       // It may have been released from its limit, whose free capacity another call can now use.
       queueWaitingCalls(call);
-    } else {
+    } else if (!startLimits.removeWaitingCall(call)) {
       requireNonNull(concurrencyLimits.get(getLimitKey(call))).removeWaiting(call);
       slotBacklogCount -= call.isSearch() ? 0 : 1;
     }
@@ -140,6 +143,10 @@ final class CallQueue {
   /** Queues an in-flight call again, at its position in the send order. */
   void requeueCall(Call call) {
     endAttempt(call);
+    queueCall(call);
+  }
+
+  private void queueCall(Call call) {
     queued.add(call);
     context.requestFlush();
   }
@@ -167,6 +174,7 @@ final class CallQueue {
   List<Call> takeDueCalls(long nowNanos, long maxWaitNanos, Consumer<Call> onTooLate) {
     List<Call> due = new ArrayList<>();
     List<Call> late = new ArrayList<>(0);
+    List<Call> diverted = new ArrayList<>(0);
     BitSet delayedSlots = new BitSet(0);
     boolean hasBacklog = getBacklogCount() > 0;
     Iterator<Call> calls = queued.iterator();
@@ -180,16 +188,22 @@ final class CallQueue {
         backoffTimer.runWithin(call.notBeforeNanos - nowNanos);
       } else if (!delayedSlots.get(call.getSlot())) {
         calls.remove();
-        if (call.isResultWait() || tryEnterWindow(call)) {
+        if (!startLimits.tryPassCall(call, credit, nowNanos)) {
+          call.refusalOutcome = Outcome.OVERLOADED;
+          diverted.add(call);
+        } else if (call.isResultWait() || tryEnterWindow(call)) {
           call.isInFlight = true;
           call.lastContactNanos = nowNanos;
           call.sentNanos = nowNanos;
           call.sample = null;
           inFlight.add(call);
+          startLimits.recordAttempt(call);
           due.add(call);
         }
       }
     }
+    // Each may have been released from its slot's limit, which another call can now use.
+    diverted.forEach(this::queueWaitingCalls);
     late.forEach(onTooLate);
     return due;
   }
@@ -197,6 +211,7 @@ final class CallQueue {
   private void endAttempt(Call call) {
     call.isInFlight = false;
     inFlight.remove(call);
+    startLimits.endAttempt(call);
     leaveWindow(call);
   }
 
@@ -261,8 +276,7 @@ final class CallQueue {
     for (int count = 0; count < 2 && limit.hasWaiting(); count++) {
       Call next = limit.removeFirstWaiting();
       slotBacklogCount -= next.isSearch() ? 0 : 1;
-      queued.add(next);
-      context.requestFlush();
+      queueCall(next);
     }
     if (limit.isUnused()) {
       concurrencyLimits.remove(getLimitKey(endedCall));

@@ -350,6 +350,9 @@ public final class RequestRouter {
             if (response.getKey() != 0) {
               call.awaitedInstanceKey = response.getKey();
             }
+            if (response.getIsRunningSteps()) {
+              call.channel.calls.startLimits.recordHold(call);
+            }
             call.channel.calls.holdCall(call);
           }
           case INTERRUPTED -> {
@@ -360,6 +363,7 @@ public final class RequestRouter {
         }
       }
     } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {
+      call.channel.calls.startLimits.recordAnswer(call, nowNanos);
       // A failure is not recorded, so it says nothing about an attempt that went unanswered.
       finishCall(
           call,
@@ -517,6 +521,7 @@ public final class RequestRouter {
         suspendLink(channel);
       }
       isAwaitingAnswer |= channel.link.isAwaitingAnswer();
+      channel.calls.startLimits.releaseCalls(channel.calls.getCredit(), nowNanos);
       channel.gate.decayTransitCount();
       channel.updateGate(pending, nowNanos);
     }
