@@ -19,6 +19,8 @@ import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Steps that take very many transactions: finite ones are atomic, and all can be cancelled. */
 class LongRunTest extends EngineFixture {
@@ -69,32 +71,38 @@ class LongRunTest extends EngineFixture {
     assertThat(cluster.responses).as("responses within a call's deadline").containsKey(callId);
   }
 
-  @Test
-  @ExpectedFailure(message = "creations behind 32 unfinished ones")
-  void creationsAreRefusedWhileManyOfTheirProcessHaveUnfinishedSteps() {
+  @ParameterizedTest
+  @CsvSource({"5, true", "4, false"})
+  void noticeOfAHeldCreationReportsItsUnfinishedSteps(int featureLevel, boolean isReported) {
     requireDefaultBudget();
+    cluster.featureLevel = featureLevel;
+    long callId = submitLongCreation();
+
+    cluster.runFor(100);
+
+    assertThat(cluster.heldNotices.get(callId).getIsRunningSteps()).isEqualTo(isReported);
+  }
+
+  @Test
+  void heldCallIsAnnouncedOnlyAfterTheQueuesBetweenSlotsCouldHaveServedIt() {
+    requireDefaultBudget();
+    cluster.slotCommandDelayMillis = 200;
+    long callId = submitLongCreation();
+
+    cluster.runFor(700);
+    assertThat(cluster.heldNotices).doesNotContainKey(callId);
+
+    cluster.runFor(300);
+    assertThat(cluster.heldNotices).containsKey(callId);
+  }
+
+  private long submitLongCreation() {
     cluster.missProbability = 0;
     String script = createScript("sum", "count", "=1", createLoop(false, "", ""));
     client.deployResource(createProcess(PROCESS, connectItems(START, script, WAIT)));
-    client.deployResource(createProcess("other", connectItems(START, createTask("task"))));
     String variables = "{'key':'k','items':" + formatRange(1_000) + "}";
     cluster.pauseTasks();
-    for (int count = 0; count < 32; count++) {
-      client.submitHeldRequest(client.createInstanceRequest(PROCESS, "k", variables));
-    }
-
-    long callId = client.submitRequest(client.createInstanceRequest(PROCESS, "k", variables), 0);
-    cluster.runFor(100);
-
-    assertThat(cluster.responses.get(callId))
-        .as("creations behind 32 unfinished ones")
-        .extracting(Response::getStatus)
-        .isEqualTo(Response.Status.OVERLOADED);
-    client.createInstance("other", "k", "{}");
-
-    cluster.resumeTasks();
-    cluster.runFor(5_000);
-    client.createInstance(PROCESS, "k", variables);
+    return client.submitRequest(client.createInstanceRequest(PROCESS, "k", variables), 0);
   }
 
   @Test

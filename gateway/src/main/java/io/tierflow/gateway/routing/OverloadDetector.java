@@ -15,7 +15,10 @@ final class OverloadDetector {
   /** A window ends at the first answer after this time, so a stall is one window. */
   private static final double WINDOW_SECONDS = 0.1;
 
-  /** A longer window contains a stall, which must not use up the grace period. */
+  /**
+   * A longer window contains a stall, which must not use up the grace period. That holds only for
+   * the longest one: a leader with a long queue answers a gateway's few calls in rare batches.
+   */
   private static final double MAX_COUNTED_WINDOW_SECONDS = 0.25;
 
   /** The shortest grace period. A burst arrives within fewer windows. */
@@ -64,6 +67,7 @@ final class OverloadDetector {
   // Since the last window without a backlog.
   private int backlogWindowCount;
   private double backlogSeconds;
+  private double stallSeconds;
   private long backlogAnswerCount;
 
   /** Arrivals less answers. Unlike the backlog, it does not fall when calls time out. */
@@ -164,6 +168,7 @@ final class OverloadDetector {
     if (backlogCount == 0) {
       backlogWindowCount = 0;
       backlogSeconds = 0;
+      stallSeconds = 0;
       backlogAnswerCount = 0;
       excessCount = 0;
       maxExcessCount = 0;
@@ -174,7 +179,9 @@ final class OverloadDetector {
     backlogAnswerCount += answerCount;
     excessCount += arrivalCount - answerCount;
     firstExcessCount = backlogWindowCount == 1 ? excessCount : firstExcessCount;
-    backlogSeconds += Math.min(seconds, MAX_COUNTED_WINDOW_SECONDS);
+    double addedStallSeconds = Math.max(0, seconds - MAX_COUNTED_WINDOW_SECONDS - stallSeconds);
+    stallSeconds += addedStallSeconds;
+    backlogSeconds += seconds - addedStallSeconds;
     boolean isGraceOver =
         (newDemandWindowCount >= MIN_WINDOW_COUNT
                 && newDemandExcessCount > peakRate * MAX_DELAY_SECONDS)

@@ -120,6 +120,20 @@ class OverloadTest extends OfferedLoadTestBase {
     assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
   }
 
+  /** One of many gateways has few calls in a long queue, and gets their answers in rare batches. */
+  @Test
+  void aLeaderThatAnswersInRareBatchesIsOverloadedBeforeCallsTimeOut() {
+    fixture.serviceNanos = 10_000;
+    for (int step = 0; step < 240; step++) {
+      fixture.queueDelayNanos = step < 40 ? 0 : 1_200_000_000;
+      offerLoad(8, 1);
+      fixture.runMillis(99);
+    }
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
+    assertThat(maxLatencyMillis).isLessThan(7_000);
+  }
+
   /** The rate rises with the demand, but that is still far above what it was before the backlog. */
   @Test
   void aSurgeToLittleAboveTheCapacityIsRefusedBeforeASlowdownWouldBe() {

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public final class FakeCluster {
   /** Answers the commands that the fake does not model. */
   public volatile Function<Request, Response.@Nullable Builder> responder =
       request -> Response.newBuilder().setKey(1);
+
+  /** Receives each request that {@link #responder} holds, and an action that answers it with OK. */
+  public BiConsumer<Request, Runnable> holdListener = (_, _) -> {};
 
   public boolean isRecordingRequests = true;
   public int demandCount;
@@ -172,6 +176,12 @@ public final class FakeCluster {
               : createResponse(Response.Status.NOT_LEADER);
       if (response != null) {
         answer.addResponses(response.setCallId(request.getCallId()));
+        if (response.getStatus() == Response.Status.HELD) {
+          ResponseBatch.Builder lateAnswer = createBatch(partitionId, batch.getGatewayIncarnation());
+          lateAnswer.addResponsesBuilder().setCallId(request.getCallId());
+          Envelope envelope = Envelope.newBuilder().setResponses(lateAnswer).build();
+          holdListener.accept(request, () -> sender.send(nodeId, gatewayNodeId, envelope));
+        }
       }
     }
     if (isLeader) {

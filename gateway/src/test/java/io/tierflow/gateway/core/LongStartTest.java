@@ -1,0 +1,132 @@
+package io.tierflow.gateway.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.testing.FakeCluster;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Calls that the leader holds while it runs the first steps of their instances, 100 a second. */
+class LongStartTest extends OfferedLoadTestBase {
+  private static final long START_NANOS = 10_000_000;
+
+  private final Map<Outcome, Integer> startCounts = new TreeMap<>();
+  private long maxStartMillis;
+  private long busyUntilNanos;
+  private boolean isRunningSteps = true;
+  private int endlessStartCount;
+
+  @BeforeEach
+  void holdLongStarts() {
+    fixture.cluster.responder =
+        request ->
+            request.hasCreateInstance() || request.getPublishMessage().getName().equals("long")
+                ? FakeCluster.createResponse(Response.Status.HELD).setIsRunningSteps(isRunningSteps)
+                : Response.newBuilder();
+    fixture.cluster.holdListener =
+        (request, answer) -> {
+          long nowNanos = fixture.scheduler.getNowNanos();
+          if (!request.getIsRetry() && --endlessStartCount < 0) {
+            busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + START_NANOS;
+            fixture.scheduler.schedule(busyUntilNanos - nowNanos, answer);
+          }
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void surgeIsRefusedAndDelaysNoOtherCall(boolean isMessageStart) {
+    for (int step = 0; step < 4_000; step++) {
+      submitStarts(1, isMessageStart);
+      offerLoad(1, 1);
+      fixture.runMillis(4);
+    }
+    fixture.runMillis(5_000);
+
+    assertThat(startCounts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
+    assertThat(startCounts.get(Outcome.OK)).isGreaterThan(20 * 100 * 95 / 100);
+    assertThat(maxStartMillis).isLessThan(5_000);
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+    assertThat(maxLatencyMillis).isLessThan(50);
+    assertThat(core.getStats().pendingCallCount()).isZero();
+  }
+
+  @Test
+  void burstWaitsAndIsNotRefused() {
+    for (int step = 0; step < 30; step++) {
+      submitStarts(20, false);
+      offerLoad(1, 10);
+    }
+    fixture.runMillis(7_000);
+
+    assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 600));
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
+  void endlessStartsKeepNoOtherStartOfTheirProcessOut() {
+    submitStarts(3, false);
+    fixture.runMillis(15);
+    endlessStartCount = 100;
+    submitStarts(100, false);
+    fixture.runMillis(1_500);
+    assertThat(endlessStartCount).isZero();
+
+    submitStarts(20, false);
+    fixture.runMillis(500);
+
+    assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 23));
+  }
+
+  @Test
+  void startsThatWaitForAnotherPartitionAreNotLimited() {
+    isRunningSteps = false;
+    for (int step = 0; step < 100; step++) {
+      submitStarts(5, false);
+      fixture.runMillis(5);
+    }
+
+    assertThat(endlessStartCount).as("negated count of the executed starts").isEqualTo(-500);
+  }
+
+  @Test
+  void waitingStartsSurviveAChangeOfLeader() {
+    submitStarts(3, false);
+    fixture.runMillis(15);
+    submitStarts(300, false);
+    fixture.runMillis(100);
+
+    core.onLeaderHint(fixture.cluster.electLeader(1));
+    fixture.runMillis(8_000);
+
+    assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 303));
+  }
+
+  private void submitStarts(int count, boolean isMessageStart) {
+    long startMillis = fixture.getTimeMillis();
+    for (int index = 0; index < count; index++) {
+      Request.Builder request =
+          Request.newBuilder().setSlot(1 + fixture.scheduler.getRandom().nextInt(1_000));
+      if (isMessageStart) {
+        request.getPublishMessageBuilder().setName("long");
+      } else {
+        request.getCreateInstanceBuilder().setProcessId("long");
+      }
+      core.submitRequest(
+          request.build(),
+          10_000,
+          null,
+          result -> {
+            startCounts.merge(result.outcome(), 1, Integer::sum);
+            maxStartMillis = Math.max(maxStartMillis, fixture.getTimeMillis() - startMillis);
+          });
+    }
+  }
+}
