@@ -18,6 +18,7 @@ import io.tierflow.protocol.schema.MoveReport;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotCommandBatch;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -37,6 +38,7 @@ final class PartitionFixture implements Network, ReportSink {
   final Map<Long, Response> responses = new LinkedHashMap<>();
   final Map<Integer, FakeSession> sessions = new TreeMap<>();
   final List<Envelope> handoffMessages = new ArrayList<>();
+  final List<SlotCommandBatch> slotCommandBatches = new ArrayList<>();
   final List<Long> unknownCallIds = new ArrayList<>();
   final List<AttemptTiming> timings = new ArrayList<>();
   final List<EngineHost> engineHosts = new ArrayList<>();
@@ -141,6 +143,11 @@ final class PartitionFixture implements Network, ReportSink {
     host.onMetadata(metadata.setFeatureLevel(level).build());
   }
 
+  void publishSlotMap() {
+    metadata.addSlotMapBuilder().setSlots(Slots.createRange(0, Slots.COUNT)).setPartitionId(1);
+    host.onMetadata(metadata.build());
+  }
+
   void publishCheckpoint(long checkpoint) {
     host.onMetadata(metadata.setCheckpoint(checkpoint).build());
   }
@@ -180,6 +187,9 @@ final class PartitionFixture implements Network, ReportSink {
         .forEach(each -> responses.put(each.getCallId(), each));
     unknownCallIds.addAll(envelope.getResponses().getUnknownCallIdsList());
     timings.addAll(envelope.getResponses().getTimingsList());
+    if (envelope.hasSlotCommands()) {
+      slotCommandBatches.add(envelope.getSlotCommands());
+    }
     if (envelope.hasHandoff()) {
       handoffMessages.add(envelope);
       if (scheduler.getRandom().nextDouble() >= handoffLossProbability) {

@@ -4,6 +4,7 @@ import static io.tierflow.protocol.CallIds.createCallId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.api.EngineHost;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.RequestBatch;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Queued requests cause no needless work, and delay only the requests that must follow them. */
 class RequestQueueTest {
@@ -52,6 +55,41 @@ class RequestQueueTest {
     assertThat(fixture.awaitResponse(fixture.sendMessage(1, 0, "read", "key")).getKey())
         .as("copies of commands that have left the queue")
         .isEqualTo(800);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true", "4, false"})
+  void queueDelayOfSlotCommandsIsReportedToTheirSenders(int featureLevel, boolean isReported) {
+    fixture.publishSlotMap();
+    fixture.publishFeatureLevel(featureLevel);
+    EngineHost engineHost = fixture.engineHosts.getFirst();
+    sendSlotCommands(0, 10);
+    runMillis(200);
+
+    engineHost.sendSlotCommand(0, ByteString.EMPTY);
+    runMillis(100);
+
+    assertThat(engineHost.getSlotCommandDelayMillis()).isGreaterThanOrEqualTo(READ_MILLIS);
+    assertThat(fixture.slotCommandBatches.getLast().getQueueDelayMillis() >= READ_MILLIS)
+        .isEqualTo(isReported);
+  }
+
+  @Test
+  void queueDelayOfAnotherPartitionExpiresAndIsNotPassedOn() {
+    fixture.publishSlotMap();
+    fixture.publishFeatureLevel(5);
+    EngineHost engineHost = fixture.engineHosts.getFirst();
+    Envelope.Builder envelope = Envelope.newBuilder();
+    envelope.getSlotCommandsBuilder().setQueueDelayMillis(300);
+    fixture.host.onMessage(1, 0, envelope.build());
+
+    engineHost.sendSlotCommand(0, ByteString.EMPTY);
+    runMillis(100);
+    assertThat(engineHost.getSlotCommandDelayMillis()).isEqualTo(300);
+    assertThat(fixture.slotCommandBatches.getLast().getQueueDelayMillis()).isZero();
+
+    runMillis(1_000);
+    assertThat(engineHost.getSlotCommandDelayMillis()).isZero();
   }
 
   private void sendSlotCommands(int firstId, int endId) {

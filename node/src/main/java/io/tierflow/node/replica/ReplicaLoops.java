@@ -166,6 +166,10 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
     runOnAll(loop -> loop.getReplicas().setHealth(health));
   }
 
+  public void setCompiling(boolean isCompiling) {
+    runOnAll(loop -> loop.getReplicas().setCompiling(isCompiling));
+  }
+
   /** Transfers all leaderships to other nodes. {@code onDone} runs on the main loop. */
   public void handOverLeadership(Runnable onDone) {
     collectResults(

@@ -98,8 +98,7 @@ public final class WarmUp {
     if (isFinished || (core.hasLedPartition() && metadata.getDeploymentsCount() > 0)) {
       cancel();
       core.setWarmingUp(false);
-      loop.schedule(
-          isFinished ? 0 : duration.toNanos(), () -> core.getHealthMonitor().setCold(false));
+      loop.schedule(isFinished ? 0 : duration.toNanos(), this::acceptLeaderships);
       return;
     }
     if (metadata.getSlotMapCount() > 0 && metadata.getDeploymentsCount() == 0) {
@@ -112,6 +111,16 @@ public final class WarmUp {
       startOnceGroupsAreLed();
     }
     loop.schedule(COLD_POLL_NANOS, this::pollColdNode);
+  }
+
+  private void acceptLeaderships() {
+    new LeadershipRamp(
+            loop,
+            ManagementFactory.getCompilationMXBean()::getTotalCompilationTime,
+            duration.multipliedBy(2),
+            core.getReplicaLoops()::setCompiling)
+        .start();
+    core.getHealthMonitor().setCold(false);
   }
 
   /** A group that waits for this node's vote or log needs the cores that the load would use. */

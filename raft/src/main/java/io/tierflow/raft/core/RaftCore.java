@@ -143,11 +143,15 @@ public final class RaftCore {
         && getConfiguration().getEpoch() < replica.id.getEpoch();
   }
 
+  public boolean isPreferredLeader() {
+    return replica.target.getReplicasList().indexOf(replica.id) == 0;
+  }
+
   /** Whether this replica is the preferred leader, follows another one, and could take over. */
   public boolean isAwaitingPreferredLeadership() {
     return roles.getRole() instanceof Follower follower
         && follower.leaderId() != null
-        && replica.target.getReplicasList().indexOf(replica.id) == 0
+        && isPreferredLeader()
         && replica.storeHealth == StoreHealth.INTACT
         && election.canCampaign();
   }

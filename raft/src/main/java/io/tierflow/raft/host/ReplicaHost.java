@@ -172,6 +172,11 @@ public final class ReplicaHost {
     host.health = health;
   }
 
+  /** While the node compiles, only half of its preferred leaderships return to it. */
+  public void setCompiling(boolean isCompiling) {
+    host.preferredLeaderThrottle.setCompiling(isCompiling);
+  }
+
   public void setArbiterScope(ArbiterScope scope) {
     host.arbiterScope = scope;
   }

@@ -13,6 +13,12 @@ public final class PreferredLeaderThrottle {
 
   private @Nullable RaftCore selectedReplica;
   private long tickCount;
+  private boolean isCompiling;
+
+  /** A node that still compiles has about half of its capacity, and takes half of the groups. */
+  public void setCompiling(boolean newIsCompiling) {
+    isCompiling = newIsCompiling;
+  }
 
   public boolean isSelected(RaftCore replica) {
     return replica.equals(selectedReplica);
@@ -24,8 +30,10 @@ public final class PreferredLeaderThrottle {
       List<RaftCore> eligible =
           replicas.stream().filter(RaftCore::isAwaitingPreferredLeadership).toList();
       int previousIndex = selectedReplica == null ? -1 : eligible.indexOf(selectedReplica);
+      long deferredCount =
+          isCompiling ? replicas.stream().filter(RaftCore::isPreferredLeader).count() / 2 : 0;
       selectedReplica =
-          eligible.isEmpty() ? null : eligible.get((previousIndex + 1) % eligible.size());
+          eligible.size() <= deferredCount ? null : eligible.get((previousIndex + 1) % eligible.size());
     }
   }
 }
