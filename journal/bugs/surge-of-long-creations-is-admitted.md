@@ -1,4 +1,4 @@
-# A surge of creations that take two transactions is admitted (open)
+# A surge of creations that take two transactions is admitted
 
 **Found by** an independent test of 0.4.0.
 
@@ -18,6 +18,8 @@ The wrong guess was that a bound per process delays no other process. It is per 
 
 **Rejected.** A final refusal at 32 would also refuse an ordinary burst. Keeping the credit lets eight long creations block all other calls of a gateway.
 
-**Left to try.** A final refusal, after the lookup of the stored response, once the oldest unfinished creation of that process has waited for a part of a call's deadline.
+**Fix.** The gateway gives each such process [a credit of its own](../held-calls-and-credit.md#long-first-steps). The leader refuses nothing, so a repeat still finds its stored result.
 
-**Test.** `LongRunTest.creationsAreRefusedWhileManyOfTheirProcessHaveUnfinishedSteps`, an expected failure.
+**Cost.** A short creation waits behind the long ones of its own process while those exceed that credit.
+
+**Test.** `LongStartTest`, and `LongRunTest.noticeOfAHeldCreationReportsItsUnfinishedSteps`. They replace an expected failure that required the refusal at the leader.

@@ -18,6 +18,7 @@ public final class PreferredLeaderThrottle {
   /** A node that still compiles has about half of its capacity, and takes half of the groups. */
   public void setCompiling(boolean newIsCompiling) {
     isCompiling = newIsCompiling;
+    selectedReplica = null;
   }
 
   public boolean isSelected(RaftCore replica) {
@@ -27,13 +28,15 @@ public final class PreferredLeaderThrottle {
   /** {@code replicas} are in the order of their group ids. */
   public void onTick(List<RaftCore> replicas) {
     if (++tickCount % SELECTION_TICKS == 0) {
+      List<RaftCore> preferred = replicas.stream().filter(RaftCore::isPreferredLeader).toList();
       List<RaftCore> eligible =
-          replicas.stream().filter(RaftCore::isAwaitingPreferredLeadership).toList();
+          preferred.stream()
+              .limit(Math.ceilDiv(preferred.size(), isCompiling ? 2 : 1))
+              .filter(RaftCore::isAwaitingPreferredLeadership)
+              .toList();
       int previousIndex = selectedReplica == null ? -1 : eligible.indexOf(selectedReplica);
-      long deferredCount =
-          isCompiling ? replicas.stream().filter(RaftCore::isPreferredLeader).count() / 2 : 0;
       selectedReplica =
-          eligible.size() <= deferredCount ? null : eligible.get((previousIndex + 1) % eligible.size());
+          eligible.isEmpty() ? null : eligible.get((previousIndex + 1) % eligible.size());
     }
   }
 }

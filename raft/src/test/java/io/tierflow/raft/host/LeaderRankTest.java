@@ -91,6 +91,24 @@ class LeaderRankTest {
   }
 
   @Test
+  void halfOfTheLeadershipsReturnWhileTheNodeCompiles() {
+    int groupCount = 5;
+    TestCluster groups = new TestCluster(1, TestCluster.SETTINGS, 3, 3, groupCount);
+    TestNode node = groups.getNode(0);
+    groups.waitUntil("node 0 leads all groups", () -> node.sessionsByGroupId.size() == groupCount);
+    node.executeTask(() -> node.host.setHealth(NodeHealth.DEGRADED));
+    groups.runForMillis(10_000);
+
+    node.executeTask(() -> node.host.setCompiling(true));
+    node.executeTask(() -> node.host.setHealth(NodeHealth.HEALTHY));
+    groups.runForMillis(20_000);
+    assertThat(node.sessionsByGroupId).hasSize(3);
+
+    node.executeTask(() -> node.host.setCompiling(false));
+    groups.waitUntil("the last return", () -> node.sessionsByGroupId.size() == groupCount);
+  }
+
+  @Test
   void handoverEndsOnlyAfterAllGroupsHaveMoved() {
     int groupCount = 4;
     TestCluster groups = new TestCluster(1, TestCluster.SETTINGS, 3, 3, groupCount);
