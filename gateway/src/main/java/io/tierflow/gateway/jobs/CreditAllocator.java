@@ -25,7 +25,7 @@ final class CreditAllocator {
    * happens only if {@code mayKeepExcess}.
    */
   static boolean allocateCredit(
-      List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {
+      List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess, long nowNanos) {
     if (isSufficient(credits, capacity)) {
       return false;
     }
@@ -35,19 +35,29 @@ final class CreditAllocator {
     if (backlogged.isEmpty()) {
       return splitCapacity(standing, capacity, mayKeepExcess);
     }
+    // The age of an overloaded partition's backlog would otherwise become that of all others.
+    List<JobSession.Credit> slow = new ArrayList<>();
+    List<JobSession.Credit> prompt = new ArrayList<>();
+    backlogged.forEach(credit -> (credit.reviewSlowness(nowNanos) ? slow : prompt).add(credit));
+    if (prompt.isEmpty()) {
+      prompt.addAll(slow);
+      slow.clear();
+    }
     long maxAgeMillis =
-        backlogged.stream().mapToLong(JobSession.Credit::getBacklogAgeMillis).max().orElseThrow();
+        prompt.stream().mapToLong(JobSession.Credit::getBacklogAgeMillis).max().orElseThrow();
     long minAgeMillis = maxAgeMillis - maxAgeMillis / 8 - AGE_TOLERANCE_MILLIS;
     List<JobSession.Credit> oldest = new ArrayList<>();
     List<JobSession.Credit> newer = new ArrayList<>();
-    backlogged.forEach(
+    prompt.forEach(
         credit -> (credit.getBacklogAgeMillis() >= minAgeMillis ? oldest : newer).add(credit));
     // The other partitions keep a part, so that a slow one with old jobs cannot stop the workers.
     long standingCapacity = capacity / 4 / credits.size() * standing.size();
     long newerCapacity = capacity / 4 * newer.size() / credits.size();
     splitCapacity(standing, standingCapacity, false);
     splitCapacity(newer, newerCapacity, false);
-    splitCapacity(oldest, capacity - standingCapacity - newerCapacity, false);
+    long slowCapacity = capacity * slow.size() / credits.size();
+    splitCapacity(slow, slowCapacity, false);
+    splitCapacity(oldest, capacity - standingCapacity - newerCapacity - slowCapacity, false);
     return false;
   }
 

@@ -262,6 +262,11 @@ public final class JobBroker {
     }
   }
 
+  /** Returns whether a serving partition has reported a backlog. */
+  boolean hasBacklog(Subscription subscription) {
+    return mayHaveBacklog(subscription, 0);
+  }
+
   /** Returns whether a serving partition has a backlog, or has not confirmed {@code sequence}. */
   boolean mayHaveBacklog(Subscription subscription, long sequence) {
     for (JobSession session : sessions.values()) {
@@ -348,9 +353,7 @@ public final class JobBroker {
         case BACKLOG -> {
           Subscription subscription = subscriptionsById.get(event.getBacklog().getSubscriptionId());
           if (subscription != null) {
-            JobSession.Credit credit = session.getCredit(subscription);
-            credit.hasBacklog = event.getBacklog().getHasBacklog();
-            credit.oldestJobMillis = event.getBacklog().getOldestMillis();
+            session.getCredit(subscription).setBacklog(event.getBacklog().getHasBacklog(), event.getBacklog().getOldestMillis());
             markChanged(subscription);
             affected.add(subscription);
           }

@@ -29,6 +29,12 @@ final class JobSession {
 
   /** The credit of one subscription at this partition, within the current registration. */
   static final class Credit {
+    /** Several round trips and commits. */
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(250);
+
+    /** A slow partition spends its smaller share in time, so the verdict must outlast a review. */
+    private static final long SLOW_NANOS = 8 * REVIEW_NANOS;
+
     final JobSession session;
     long issueLimit;
     long receivedCount;
@@ -41,6 +47,12 @@ final class JobSession {
     /** Orders partitions by their last lease, so that scarce credit goes to each in turn. */
     long lastLeaseNanos;
 
+    /** The issue limit at the last review, unless it was lowered since. */
+    private long reviewedLimit;
+
+    private long nextReviewNanos = Long.MIN_VALUE;
+    private long slowUntilNanos = Long.MIN_VALUE;
+
     Credit(JobSession session) {
       this.session = session;
     }
@@ -50,6 +62,25 @@ final class JobSession {
       return session.link.getPartitionTimeMillis() - oldestJobMillis;
     }
 
+    void setBacklog(boolean newHasBacklog, long newOldestMillis) {
+      reviewedLimit = hasBacklog ? reviewedLimit : 0;
+      hasBacklog = newHasBacklog;
+      oldestJobMillis = newOldestMillis;
+    }
+
+    /**
+     * Returns whether the partition has recently left credit unused for a whole review interval,
+     * despite its backlog. Requires a backlog.
+     */
+    boolean reviewSlowness(long nowNanos) {
+      if (nowNanos >= nextReviewNanos) {
+        slowUntilNanos = receivedCount < reviewedLimit ? nowNanos + SLOW_NANOS : slowUntilNanos;
+        reviewedLimit = issueLimit;
+        nextReviewNanos = nowNanos + REVIEW_NANOS;
+      }
+      return nowNanos < slowUntilNanos;
+    }
+
     /** Negative if leases in flight were issued before a revocation arrived. */
     long getUnusedCount() {
       return issueLimit - receivedCount;
@@ -57,6 +88,7 @@ final class JobSession {
 
     void setUnusedCount(long count) {
       issueLimit = receivedCount + count;
+      reviewedLimit = Math.min(reviewedLimit, issueLimit);
       // A leader with a backlog must answer promptly, or its credit moves to another.
       session.requestUpdate(hasBacklog && count > 0);
     }

@@ -24,6 +24,9 @@ final class Subscription {
   /** Credit outlasts an empty long poll by this much, so that its renewal sends no demand. */
   private static final long IDLE_LINGER_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Polls count as scarce for this long after a job has found no worker. */
+  private static final long SCARCITY_NANOS = MILLISECONDS.toNanos(1_000);
+
   private static final long NO_EXCESS = Long.MAX_VALUE;
 
   final long id;
@@ -71,6 +74,7 @@ final class Subscription {
   private boolean isLocalMixOutdated;
 
   private long excessUntilNanos = NO_EXCESS;
+  private long scarceUntilNanos = Long.MIN_VALUE;
 
   /** Whether a long poll has ended empty since the last job arrived. */
   private boolean isIdle;
@@ -317,6 +321,9 @@ final class Subscription {
       worker.takeJobs();
     }
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
+    if (!heldJobs.isEmpty()) {
+      scarceUntilNanos = host.getNanos() + SCARCITY_NANOS;
+    }
     // If this node were killed, a held job would wait for its timeout.
     heldJobs.returnAllJobs();
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
@@ -352,13 +359,14 @@ final class Subscription {
 
   /**
    * Returns whether {@code poll} has room for more jobs, and may wait for them. A long poll does so
-   * only as the only worker.
+   * only as the only worker, or during a backlog: if it ended with its first job, the jobs that are
+   * under way for the rest of its capacity would be returned.
    */
   boolean canGatherJobs(PollWorker poll) {
     return heldJobs.getCount() < poll.getFreeCapacity()
         && (poll.request.isImmediate()
             ? heldJobs.hasFreeResponseBytes()
-            : pool.getWorkerCount() == 1 && !heldJobs.isResponseFull());
+            : (pool.getWorkerCount() == 1 || broker.hasBacklog(this)) && !heldJobs.isResponseFull());
   }
 
   /** As {@link JobBroker#isBacklogEmpty}, without the evidence that a return has outdated. */
@@ -399,9 +407,12 @@ final class Subscription {
     excessUntilNanos = host.getNanos() + IDLE_LINGER_NANOS;
   }
 
-  /** Returns the most held jobs that one poll takes. Without a backlog, the workers share them. */
+  /**
+   * Returns the most held jobs that one poll takes. The workers share them, unless there is a
+   * backlog or jobs have recently found no worker: a poll that takes one job is used up too.
+   */
   int getPollShare() {
-    return heldJobs.getCount() == 1 || broker.mayHaveBacklog(this, firstSequence)
+    return heldJobs.getCount() == 1 || host.getNanos() < scarceUntilNanos || broker.mayHaveBacklog(this, firstSequence)
         ? heldJobs.getCount()
         : Math.ceilDiv(heldJobs.getCount(), pool.getWorkerCount());
   }
@@ -433,7 +444,7 @@ final class Subscription {
       deadlineTimer.runWithin(broker.stalls.getRecoveredNanos() - nowNanos);
     }
     boolean mayKeepExcess = nowNanos < excessUntilNanos && (totalCredit > 0 || isIdle);
-    if (!CreditAllocator.allocateCredit(credits, totalCredit, mayKeepExcess)) {
+    if (!CreditAllocator.allocateCredit(credits, totalCredit, mayKeepExcess, nowNanos)) {
       excessUntilNanos = NO_EXCESS;
       return;
     }

@@ -43,6 +43,6 @@ class CreditRevocationTest {
   }
 
   private void allocateCredit(long capacity) {
-    CreditAllocator.allocateCredit(new ArrayList<>(credits), capacity, false);
+    CreditAllocator.allocateCredit(new ArrayList<>(credits), capacity, false, 0);
   }
 }
