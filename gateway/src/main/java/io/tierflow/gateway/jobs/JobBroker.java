@@ -353,7 +353,10 @@ public final class JobBroker {
         case BACKLOG -> {
           Subscription subscription = subscriptionsById.get(event.getBacklog().getSubscriptionId());
           if (subscription != null) {
-            session.getCredit(subscription).setBacklog(event.getBacklog().getHasBacklog(), event.getBacklog().getOldestMillis());
+            session
+                .getCredit(subscription)
+                .setBacklog(
+                    event.getBacklog().getHasBacklog(), event.getBacklog().getOldestMillis());
             markChanged(subscription);
             affected.add(subscription);
           }

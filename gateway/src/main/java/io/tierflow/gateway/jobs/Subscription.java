@@ -366,7 +366,8 @@ final class Subscription {
     return heldJobs.getCount() < poll.getFreeCapacity()
         && (poll.request.isImmediate()
             ? heldJobs.hasFreeResponseBytes()
-            : (pool.getWorkerCount() == 1 || broker.hasBacklog(this)) && !heldJobs.isResponseFull());
+            : (pool.getWorkerCount() == 1 || broker.hasBacklog(this))
+                && !heldJobs.isResponseFull());
   }
 
   /** As {@link JobBroker#isBacklogEmpty}, without the evidence that a return has outdated. */
@@ -412,7 +413,9 @@ final class Subscription {
    * backlog or jobs have recently found no worker: a poll that takes one job is used up too.
    */
   int getPollShare() {
-    return heldJobs.getCount() == 1 || host.getNanos() < scarceUntilNanos || broker.mayHaveBacklog(this, firstSequence)
+    return heldJobs.getCount() == 1
+            || host.getNanos() < scarceUntilNanos
+            || broker.mayHaveBacklog(this, firstSequence)
         ? heldJobs.getCount()
         : Math.ceilDiv(heldJobs.getCount(), pool.getWorkerCount());
   }

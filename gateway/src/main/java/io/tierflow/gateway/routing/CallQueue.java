@@ -103,7 +103,8 @@ final class CallQueue {
   }
 
   /**
-   * Returns whether {@code call} would wait behind others of its slot or process, or behind other searches.
+   * Returns whether {@code call} would wait behind others of its slot or process, or behind other
+   * searches.
    */
   boolean isAtConcurrencyLimit(Call call) {
     ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(call));

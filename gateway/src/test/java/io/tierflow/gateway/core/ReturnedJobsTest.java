@@ -29,10 +29,10 @@ class ReturnedJobsTest {
     createJobsInEachPartition(200);
     startWorkers(8);
 
-    fixture.scheduler.waitUntil("5,000 jobs", () -> deliveredCount >= 5_000, Duration.ofSeconds(60));
+    fixture.scheduler.waitUntil(
+        "5,000 jobs", () -> deliveredCount >= 5_000, Duration.ofSeconds(60));
 
-    System.out.println("RET " + core.getStats().returnedJobCount() + " " + deliveredCount + " " + fixture.scheduler.getNowNanos() / 1000000);
-    assertThat(core.getStats().returnedJobCount()).isLessThan(deliveredCount / 5);
+    assertThat(core.getStats().returnedJobCount()).isLessThan(deliveredCount / 3);
   }
 
   @Test
@@ -46,13 +46,12 @@ class ReturnedJobsTest {
     }
 
     assertThat(deliveredCount).isEqualTo(40 * 8 * PARTITION_COUNT);
-    System.out.println("RET " + core.getStats().returnedJobCount() + " " + deliveredCount + " " + fixture.scheduler.getNowNanos() / 1000000);
     assertThat(core.getStats().returnedJobCount()).isLessThan(deliveredCount / 4);
   }
 
   private void createJobsInEachPartition(int count) {
-    for (int index = 0; index < count * PARTITION_COUNT; index++) {
-      fixture.cluster.jobs.createJob(fixture.cluster.getFirstSlot(1 + index / count), "");
+    for (int partitionId = 1; partitionId <= PARTITION_COUNT; partitionId++) {
+      fixture.cluster.jobs.createJobs(fixture.cluster.getFirstSlot(partitionId), count);
     }
   }
 

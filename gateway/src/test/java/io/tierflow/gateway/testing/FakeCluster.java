@@ -177,7 +177,8 @@ public final class FakeCluster {
       if (response != null) {
         answer.addResponses(response.setCallId(request.getCallId()));
         if (response.getStatus() == Response.Status.HELD) {
-          ResponseBatch.Builder lateAnswer = createBatch(partitionId, batch.getGatewayIncarnation());
+          ResponseBatch.Builder lateAnswer =
+              createBatch(partitionId, batch.getGatewayIncarnation());
           lateAnswer.addResponsesBuilder().setCallId(request.getCallId());
           Envelope envelope = Envelope.newBuilder().setResponses(lateAnswer).build();
           holdListener.accept(request, () -> sender.send(nodeId, gatewayNodeId, envelope));

@@ -88,13 +88,26 @@ public final class FakeJobs {
   }
 
   public long createJob(int slot, String variables) {
+    long key = addJob(slot, variables);
+    leaseJobs();
+    return key;
+  }
+
+  /** Creates the jobs of one commit, whose leases share a batch. */
+  public void createJobs(int slot, int count) {
+    for (int index = 0; index < count; index++) {
+      addJob(slot, "");
+    }
+    leaseJobs();
+  }
+
+  private long addJob(int slot, String variables) {
     Job job = new Job();
     job.key = Keys.createKey(slot, ++counter);
     job.variables = ByteString.copyFromUtf8(variables);
     job.createdMillis = clockMillis.get();
     jobsByKey.put(job.key, job);
     waitingJobs.add(job);
-    leaseJobs();
     return job.key;
   }
 

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * Runs a synthetic load until the code is compiled. The node replicates and votes from the start.
  * It is not ready for at most {@code duration}, and cold for at most twice that, so clients return
  * before leaderships do. Once it leads a partition of a cluster with deployments, the real load
- * takes over: the node is ready at once, and cold for another {@code duration}. {@link LeadershipRamp} follows. See
- * journal/node-health.md.
+ * takes over: the node is ready at once, and cold for another {@code duration}. {@link
+ * LeadershipRamp} follows. See journal/node-health.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

@@ -160,7 +160,8 @@ public final class EffectBatch {
     return effects.batch;
   }
 
-  private void sendSlotCommands(PartitionEnvironment environment, CausalContext causalContext, int queueDelayMillis) {
+  private void sendSlotCommands(
+      PartitionEnvironment environment, CausalContext causalContext, int queueDelayMillis) {
     Map<Integer, List<SlotCommand>> commandsByPartition = new TreeMap<>();
     for (SlotCommand command : slotCommands) {
       int partitionId = environment.routingTable.getPartitionId(command.getSlot());
@@ -170,7 +171,10 @@ public final class EffectBatch {
     }
     commandsByPartition.forEach((partitionId, commands) -> {
       for (int start = 0; start < commands.size(); ) {
-        SlotCommandBatch.Builder batch = SlotCommandBatch.newBuilder().setPartitionId(partitionId).setQueueDelayMillis(queueDelayMillis);
+        SlotCommandBatch.Builder batch =
+            SlotCommandBatch.newBuilder()
+                .setPartitionId(partitionId)
+                .setQueueDelayMillis(queueDelayMillis);
         for (int bytes = 0; start < commands.size() && bytes <= Limits.BATCH_BYTES; start++) {
           batch.addCommands(commands.get(start));
           bytes += commands.get(start).getSerializedSize();
