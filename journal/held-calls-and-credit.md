@@ -25,7 +25,10 @@ A hold has three causes, which need different answers: a queue (count it), a sta
 
 `SlotCommandBatch` carries the sender's own delay, from feature level 5. Calls that wait for a queue stay in their gateway's window, so credit, the overload detector and the gates apply unchanged.
 
-RELAY_TABLE
+| `relay` on three nodes of one core with 16 partitions, deadlines of 2 s and retries, one run each | Offered per second | Unknown outcomes per second |
+| --- | --- | --- |
+| Before, with the index | 7,500 | 1,044 |
+| After, without the index | 12,000 | 157; 24 on warmer nodes |
 
 **Cost.** While a partition has a long queue, calls that wait for it delay the other calls of the partitions that send to it. Their mean latency is then limited to about 0.4 s.
 

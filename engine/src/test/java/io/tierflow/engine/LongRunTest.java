@@ -83,19 +83,6 @@ class LongRunTest extends EngineFixture {
     assertThat(cluster.heldNotices.get(callId).getIsRunningSteps()).isEqualTo(isReported);
   }
 
-  @Test
-  void heldCallIsAnnouncedOnlyAfterTheQueuesBetweenSlotsCouldHaveServedIt() {
-    requireDefaultBudget();
-    cluster.slotCommandDelayMillis = 200;
-    long callId = submitLongCreation();
-
-    cluster.runFor(700);
-    assertThat(cluster.heldNotices).doesNotContainKey(callId);
-
-    cluster.runFor(300);
-    assertThat(cluster.heldNotices).containsKey(callId);
-  }
-
   private long submitLongCreation() {
     cluster.missProbability = 0;
     String script = createScript("sum", "count", "=1", createLoop(false, "", ""));

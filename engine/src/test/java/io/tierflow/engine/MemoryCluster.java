@@ -74,7 +74,6 @@ final class MemoryCluster {
   final Map<Long, Response> responses = new HashMap<>();
   final Map<String, Long> expiredCountsByName = new HashMap<>();
   final Map<Long, Response> heldNotices = new HashMap<>();
-  long slotCommandDelayMillis;
   final List<Partition> partitions = new ArrayList<>();
   final Statistics statistics = new Statistics();
   long nowMillis = 1_800_000_000_000L;
@@ -374,11 +373,6 @@ final class MemoryCluster {
       IntStream.of(0, 1)
           .filter(half -> owners[half] == index)
           .forEach(half -> engine.onSlotsAcquired(getSlots(half)));
-    }
-
-    @Override
-    public long getSlotCommandDelayMillis() {
-      return slotCommandDelayMillis;
     }
 
     @Override

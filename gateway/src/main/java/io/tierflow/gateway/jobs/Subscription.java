@@ -321,16 +321,20 @@ final class Subscription {
       worker.takeJobs();
     }
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
-    if (!heldJobs.isEmpty()) {
-      scarceUntilNanos = host.getNanos() + SCARCITY_NANOS;
-    }
-    // If this node were killed, a held job would wait for its timeout.
-    heldJobs.returnAllJobs();
+    returnExcessJobs();
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
     while (isBacklogCheckRunning() && hasEvidence(unconfirmedPolls.getFirst())) {
       unconfirmedPolls.removeFirst().recordEmptyBacklog();
+    }
+  }
+
+  /** If this node were killed, a held job would wait for its timeout. */
+  private void returnExcessJobs() {
+    if (!heldJobs.isEmpty()) {
+      scarceUntilNanos = host.getNanos() + SCARCITY_NANOS;
+      heldJobs.returnAllJobs();
     }
   }
 
