@@ -3,6 +3,7 @@ package io.tierflow.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,18 @@ class LogRetentionTest {
     spareBytes.set(getLogBytes());
     appendFlushedEntries(20);
     assertThat(getLogBytes()).isLessThan(spareBytes.get() / 2);
+  }
+
+  /** The other half of the spare space stays free, and the returning replica needs a snapshot. */
+  @Test
+  @ExpectedFailure(message = "the base index")
+  void keepsTheEntriesOfAnAbsentReplicaThatFitTheSpareDiskSpace() {
+    fixture.log.limitToDiskSpace(() -> Math.max(0, 48_000 - fixture.files.getUsedBytes()));
+    group.setRetainedIndex(0);
+
+    appendFlushedEntries(90);
+
+    assertThat(group.getBaseIndex()).as("the base index").isZero();
   }
 
   @Test

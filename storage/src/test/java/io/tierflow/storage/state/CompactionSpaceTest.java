@@ -306,7 +306,7 @@ class CompactionSpaceTest {
 
   /** No store reaches the eight runs at which it would be merged by itself. */
   @Test
-  void overwrittenRecordsOfAllStoresStayBelowAThirdOfTheLiveOnes() {
+  void overwrittenRecordsOfAllStoresStayBelowTwoFifthsOfTheLiveOnes() {
     List<KeyValueStore> stores = range(1, 5).mapToObj(storage::openStore).toList();
     long liveBytes = 0;
     for (int version = 0; version < 7; version++) {

@@ -10,7 +10,7 @@ import java.util.Collection;
  */
 public final class GarbagePolicy {
   /** The size of the newer runs, relative to the oldest, from which a store is compacted. */
-  static final double MAX_GARBAGE_RATIO = 1.0 / 3;
+  static final double MAX_GARBAGE_RATIO = 3.0 / 8;
 
   private GarbagePolicy() {}
 

@@ -27,7 +27,7 @@ class CompactionPacerTest {
 
   /** A store of 1,000 bytes is read with twice the mean garbage, and written without it. */
   @ParameterizedTest
-  @CsvSource({"10, 666", "0.2, 400", "0.1, 200"})
+  @CsvSource({"10, 750", "0.2, 400", "0.1, 200"})
   void reclaimsGarbageAtLeastAsFastAsFlushesCreateIt(double spareRatio, long garbageBytes) {
     assertThat(CompactionPacer.computeReclaimRate(garbageBytes, spareRatio))
         .isBetween(2_000 + garbageBytes, 2 * (2_000 + garbageBytes));
