@@ -19,7 +19,7 @@ delayed the repetition of lost job pushes and slot commands by as much.
 | **Followers keep the keys of each index while there are at most 8, and otherwise a lower bound** | Chosen. Nothing is stored, and the engine's scans stay as they are |
 
 Leases, outbox entries and the backlog usually have no key or one per slot, so their sets are exact. Due tasks and request records have hundreds, and need only the
-bound. Deleting the key of a bound leaves it correct but low. The slots for which that happens often are those that a leader scans often anyway, so 80 seeks a second per loop refresh them.
+bound. Deleting the key of a bound leaves it correct but low. The slots for which that happens often are those that a leader scans often anyway, so 80 seeks a second per loop refresh them. That [fell behind the expiry](failover-with-expiry.md).
 
 A store's first pass takes about two seeks per slot, and runs during the warm-up. A leader that is elected before it has ended continues it at full speed.
 

@@ -56,6 +56,7 @@ The JVM, the settings and the admission take 0.8 s one after the other, and the 
 | Reading with `O_DIRECT` | 0.66 to 0.69 s with `dd`, against 0.51 to 0.61. The replay then finds nothing cached |
 | Starting Raft before the clients' ports are bound | It saves 40 ms, and a node whose port is taken would join and leave at each attempt |
 | Training in the service's `ExecStartPre` | After an update of the JDK, the restart that follows a crash would take 25 s longer |
+| Initializing the classes of Raft, the transport and the control tier while the disk is read | Tried on 24 nodes, six times each: the last admission came 0.37 to 0.47 s after the listeners without it, and 0.40 to 0.62 s with it. The main loop is busy throughout, in interpreted code that grows with the number of peers |
 | Connecting to peers while the disk is read | The addresses and the cluster's id are in the metadata, which counts only once the disk has passed its checks |
 
 ## Wrong guesses

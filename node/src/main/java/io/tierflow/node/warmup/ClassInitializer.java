@@ -18,7 +18,7 @@ import java.util.List;
 /**
  * Initializes the classes of the modules that every request passes. C2 replaces each use of an
  * uninitialized class by a trap, whatever its trap limits. The first failover, catch-up or expiry
- * would then discard the hottest methods. See journal/failover-with-expiry.md.
+ * would then discard more of the hottest methods. See journal/failover-with-expiry.md.
  */
 final class ClassInitializer {
   /** One class of each module. */
