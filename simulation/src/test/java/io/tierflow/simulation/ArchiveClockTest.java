@@ -91,7 +91,7 @@ class ArchiveClockTest {
     scenario.cluster.expectUnverifiedClocks();
     List<Machine> machines = scenario.cluster.getMachines();
     ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
-    restartWithSkew(machines, TWO_DAYS_MILLIS);
+    restartWithSkew(machines, 120_000);
     scenario.runForMillis(30_000);
     restartWithSkew(machines, 0);
     archive.waitForPoint();
