@@ -73,3 +73,8 @@ A profile of a leader at 250,000/s is flat. The loops have 70% of the samples: t
 - The disks are not the limit here, with one per node. The bytes per message matter on three nodes, and for the space.
 
 My sampler first recorded each thread's bytes read instead of written, and my poller of `/status` ended at the first kill. So this run has no time until the record and the engines match.
+
+## Questions for the second run
+
+1. What do the new formats, the balanced leaderships, the faster start and the index's catch-up change in the table above?
+2. Do three nodes with 5 million instances sustain 30,000 messages/s when each has its own disk, and do their disks level off? One machine has only one disk.
