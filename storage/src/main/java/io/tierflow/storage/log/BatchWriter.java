@@ -55,10 +55,8 @@ final class BatchWriter {
     syncMark.closeFile();
   }
 
-  void enableCompression() {
-    if (compressor == null) {
-      compressor = new EntryCompressor();
-    }
+  void setCompressor(EntryCompressor compressor) {
+    this.compressor = compressor;
   }
 
   void setSyncMarkEnabled(boolean isEnabled) {

@@ -98,7 +98,9 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   /** Thread-safe. Call once the directory has this version, which the previous release refuses. */
   public void raiseVersion(int featureLevel) {
     if (featureLevel >= COMPRESSION_LEVEL) {
-      writer.execute(batchWriter::enableCompression);
+      // Linking the native functions would delay the first commits of a restarted node.
+      EntryCompressor compressor = new EntryCompressor();
+      writer.execute(() -> batchWriter.setCompressor(compressor));
     }
   }
 
