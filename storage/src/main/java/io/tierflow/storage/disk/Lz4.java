@@ -33,6 +33,9 @@ public final class Lz4 {
 
   /** Compresses independent inputs that may refer to one dictionary, on one thread at a time. */
   public static final class DictionaryCompressor {
+    /** Takes a fifth less time than the default of 1, and the results are 1% larger. */
+    private static final int ACCELERATION = 2;
+
     private final MemorySegment dictionaryMemory;
 
     /** Points into {@link #dictionaryMemory}. A compression changes a state, so it gets a copy. */
@@ -60,7 +63,7 @@ public final class Lz4 {
       return callFunction(() ->
           (int)
               COMPRESS_WITH_STATE.invokeExact(
-                  state, source, target, getSize(source), getSize(target), 1));
+                  state, source, target, getSize(source), getSize(target), ACCELERATION));
     }
   }
 
