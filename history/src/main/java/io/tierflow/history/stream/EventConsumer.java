@@ -9,19 +9,13 @@ import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadFactory;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies events from a source to a sink. It holds at most two batches and reads nothing while the
- * sink is down, so the backlog stays in the cluster. A cursor is acknowledged only after its write.
+ * Copies events from a source to a sink. It holds one batch and reads nothing while the sink is
+ * down, so the backlog stays in the cluster. A cursor is acknowledged only after its write.
  */
 public final class EventConsumer {
   private static final Logger LOG = LoggerFactory.getLogger(EventConsumer.class);
@@ -31,9 +25,6 @@ public final class EventConsumer {
 
   /** The batches of a backlog are staged for this many lingers, and then written together. */
   private static final int LINGERS_PER_BACKLOG_WRITE = 4;
-
-  private static final ThreadFactory DECODER_THREADS =
-      Thread.ofPlatform().name("event-decoder").daemon().factory();
 
   private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
 
@@ -115,7 +106,7 @@ public final class EventConsumer {
     Cursor cursor = writtenCursor;
     while (batch.stream().mapToLong(ReadResponse::getSerializedSize).sum() >= MAX_BATCH_BYTES
         && System.nanoTime() - startNanos < LINGERS_PER_BACKLOG_WRITE * lingerNanos) {
-      stageBatch(stream, pending, sink, batch);
+      sink.stageResponses(batch);
       cursor = advanceCursor(cursor, batch);
       // After the linger, only a backlog fills the next batch this quickly.
       long waitNanos = Math.max(startNanos + lingerNanos - System.nanoTime(), lingerNanos / 10);
@@ -130,42 +121,21 @@ public final class EventConsumer {
     }
   }
 
-  /** Another thread meanwhile decodes the responses that have already arrived. */
-  private void stageBatch(
-      EventStream stream, PendingResponses pending, EventSink sink, List<ReadResponse> batch)
-      throws IOException, InterruptedException {
-    try (ExecutorService decoder = Executors.newThreadPerTaskExecutor(DECODER_THREADS)) {
-      Future<Boolean> decoding = decoder.submit(() -> fillBatch(stream, pending, () -> 0));
-      sink.stageResponses(batch);
-      decoding.get();
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-    }
-  }
-
   private List<ReadResponse> readBatch(
       EventStream stream, PendingResponses pending, long deadlineNanos)
       throws InterruptedException {
-    return fillBatch(stream, pending, () -> deadlineNanos - System.nanoTime())
-        ? pending.takeAll()
-        : pending.takeUntil(System.nanoTime() - timing.minAge().toNanos());
-  }
-
-  /** Returns false if it ends at a timeout, and true if all responses must be written. */
-  private boolean fillBatch(EventStream stream, PendingResponses pending, LongSupplier timeoutNanos)
-      throws InterruptedException {
     try {
       while (pending.getSizeBytes() < MAX_BATCH_BYTES && !stream.isWriteAwaited()) {
-        long remainingNanos = timeoutNanos.getAsLong();
-        if (remainingNanos < 0 || !pollResponse(stream, remainingNanos, pending)) {
-          return false;
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0 || !pollResponse(stream, remainingNanos, pending)) {
+          return pending.takeUntil(System.nanoTime() - timing.minAge().toNanos());
         }
       }
     } catch (IOException e) {
       // The next poll fails again. Writing first lets even short streams advance the cursor.
       LOG.debug("Consumer {} writes before it reconnects: {}", name, e.getMessage());
     }
-    return true;
+    return pending.takeAll();
   }
 
   private static boolean pollResponse(

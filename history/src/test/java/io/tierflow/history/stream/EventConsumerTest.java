@@ -5,8 +5,6 @@ import static io.tierflow.history.testing.RunningConsumer.TIMING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
 import io.tierflow.history.testing.FakeCluster;
 import io.tierflow.history.testing.RunningConsumer;
 import io.tierflow.protocol.event.AcknowledgeRequest;
@@ -152,50 +150,6 @@ class EventConsumerTest {
       consumer.waitUntil(() -> sink.writeCount.get() > 2);
     }
     assertThat(cluster.getAcknowledgedCursor(NAME)).isNotEqualTo(cluster.getLastCursor());
-  }
-
-  /** The padding fills each batch, so that a second thread reads while the sink stages. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void deliversABacklogInOrderAcrossFailures(long seed) throws Exception {
-    sink.random = new Random(seed);
-    sink.failurePercent = 2;
-    cluster.setBreakPercent(2);
-    cluster.runCheckpoints(6);
-    UnknownFieldSet padding =
-        UnknownFieldSet.newBuilder()
-            .mergeLengthDelimitedField(100, ByteString.copyFrom(new byte[1 << 20]))
-            .build();
-    EventSource source =
-        new EventSource() {
-          @Override
-          public EventStream openStream(ReadRequest request) {
-            FakeCluster.FakeStream stream = cluster.openStream(request);
-            return new EventStream() {
-              @Override
-              public ReadResponse pollResponse(Duration timeout)
-                  throws IOException, InterruptedException {
-                return stream.pollResponse(timeout).toBuilder().setUnknownFields(padding).build();
-              }
-
-              @Override
-              public void close() {}
-            };
-          }
-
-          @Override
-          public void sendAcknowledgement(AcknowledgeRequest request) {
-            cluster.sendAcknowledgement(request);
-          }
-        };
-    Duration hour = Duration.ofHours(1);
-    EventConsumer.Timing timing = new EventConsumer.Timing(hour, Duration.ZERO, hour);
-
-    try (var consumer = new RunningConsumer(new EventConsumer(NAME, source, () -> sink, timing))) {
-      consumer.waitUntilAcknowledged(cluster);
-    }
-
-    RunningConsumer.assertDelivered(sink.events, cluster.getEvents());
   }
 
   private void copyAllEvents(EventSource source) throws InterruptedException {
