@@ -72,7 +72,7 @@ B-tree insertions. An instance had 11 entries on 6 pages: its row, three tokens,
 | **The slots' positions as a log** | Chosen. One row per commit instead of 3,000 upserts on 170 pages |
 | **One transaction for up to 4 s of a backlog** | Chosen. The batches on the heap stay at 4 MiB, since larger ones would survive collections |
 | **A new index creates its search indexes after its load** | Chosen for SQLite. Snapshots arrive by key, so the load only appends. PostgreSQL has no size limit, and could exceed the writer's timeout |
-| Drop those indexes at every gap or long backlog | Needs a threshold, and a rebuild of all ended instances too |
+| Drop those indexes at every gap or long backlog | Needs a threshold, and a rebuild of all ended instances too. [Built later](index-catch-up.md) |
 | Read a backlog in windows of checkpoints | It would keep the indexes by time local, but scatter all others, and costs a pass of seeks per window |
 | No index by state and start time | Ends and cancellations would touch no random page, but "completed, newest first" would read every running instance first |
 | The correlation key's index by slot | Local in a backlog, but a page per instance for sequential keys, which are appended now |
