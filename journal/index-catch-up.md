@@ -35,6 +35,9 @@ The limit for SQLite is about 5.5 us per instance: 2.2 for the table's insertion
 | Also tokens summed without building events, and totals counted per flush; 3 million | 17.6 | 1,520 |
 | **Also a sort in runs of 1 MiB; 20 million** | **16.4**: 233 s for the rows, at a constant rate, and 95 s for the indexes | 1,710 |
 
+Each commit rewrites the last pages of all 16,384 slots. So while no search can be answered, a transaction lasts 16 s instead of 4. With 4 million instances in windows of 100,000, side by side,
+that took the bytes from 1,760 to **870** and the CPU from 21.3 to 18.8 us. Each checkpoint then syncs about twice as much at once, a quarter as often. The other figures here precede that change.
+
 | Creating the indexes of 5 million rows | Elapsed, s | CPU, s |
 | --- | --- | --- |
 | Runs of 64 MiB, the writer's cache | 27.5 | 26.5 |

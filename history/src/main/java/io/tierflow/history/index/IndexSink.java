@@ -120,6 +120,11 @@ public final class IndexSink implements EventSink {
   }
 
   @Override
+  public boolean allowsLongStaging() {
+    return searchIndexes.allowsLongTransaction();
+  }
+
+  @Override
   public void describeContent(ReadRequest.Builder request) {
     request.addAllLastEventIds(positions.getEventIds());
   }

@@ -24,6 +24,9 @@ final class SearchIndexes {
   /** Indexing this many of the used bytes anew takes as long as one change of an indexed value. */
   private static final long INDEXED_BYTES_PER_CHANGE = 8 << 10;
 
+  /** For the log of a long transaction, and its copy into the main file. */
+  private static final long LONG_TRANSACTION_BYTES = 1L << 30;
+
   private final Database database;
   private final Session session;
   private final IndexHost host;
@@ -55,6 +58,11 @@ final class SearchIndexes {
       LOG.info("The history index is behind, and catches up without its search indexes");
       isComplete = false;
     }
+  }
+
+  /** Without the indexes, no search waits for a commit. */
+  boolean allowsLongTransaction() {
+    return !isComplete && host.hasFreeSpace(LONG_TRANSACTION_BYTES);
   }
 
   /** Call it between transactions. */

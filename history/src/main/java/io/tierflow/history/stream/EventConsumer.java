@@ -26,6 +26,9 @@ public final class EventConsumer {
   /** The batches of a backlog are staged for this many lingers, and then written together. */
   private static final int LINGERS_PER_BACKLOG_WRITE = 4;
 
+  /** It halves the bytes that an index writes for a backlog. See journal/index-catch-up.md. */
+  private static final int LINGERS_PER_LONG_STAGING = 16;
+
   private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
 
   /**
@@ -105,7 +108,7 @@ public final class EventConsumer {
     List<ReadResponse> batch = readBatch(stream, pending, startNanos + lingerNanos);
     Cursor cursor = writtenCursor;
     while (batch.stream().mapToLong(ReadResponse::getSerializedSize).sum() >= MAX_BATCH_BYTES
-        && System.nanoTime() - startNanos < LINGERS_PER_BACKLOG_WRITE * lingerNanos) {
+        && System.nanoTime() - startNanos < getStagingLingers(sink) * lingerNanos) {
       sink.stageResponses(batch);
       cursor = advanceCursor(cursor, batch);
       // After the linger, only a backlog fills the next batch this quickly.
@@ -119,6 +122,10 @@ public final class EventConsumer {
       source.sendAcknowledgement(
           AcknowledgeRequest.newBuilder().setConsumer(name).setCursor(cursor).build());
     }
+  }
+
+  private static int getStagingLingers(EventSink sink) {
+    return sink.allowsLongStaging() ? LINGERS_PER_LONG_STAGING : LINGERS_PER_BACKLOG_WRITE;
   }
 
   private List<ReadResponse> readBatch(

@@ -33,6 +33,11 @@ public interface EventSink extends AutoCloseable {
     writeResponses(responses);
   }
 
+  /** Returns whether a backlog may stay staged for longer, because nobody waits for its events. */
+  default boolean allowsLongStaging() {
+    return false;
+  }
+
   @Override
   void close() throws IOException;
 

@@ -107,6 +107,7 @@ class SqliteIndexTest extends IndexRecoveryContract {
       testHost.isBehind = isBehind;
       testHost.hasSpace = hasSpace;
       sink.stageResponses(List.of(events.createPopulation(backlogCount)));
+      assertThat(sink.allowsLongStaging()).isEqualTo(isDropExpected);
       sink.writeResponses(List.of());
     }
 

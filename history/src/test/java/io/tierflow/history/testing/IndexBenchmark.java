@@ -41,7 +41,6 @@ public final class IndexBenchmark {
   /** So many instances arrive in the order of their slots, as in a backlog. */
   private static final int BACKLOG_COUNT = Integer.getInteger("backlogCount", 250_000);
 
-  private static final long BACKLOG_COMMIT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int EVENTS_PER_BATCH = 20_000;
   private static final int RESPONSE_MILLIS = 20;
   private static final int RUN_MILLIS = 20_000;
@@ -104,7 +103,7 @@ public final class IndexBenchmark {
     long startBytes = readCounter("/proc/self/io", 1, 1);
     long cpuNanos = 0;
     long wallNanos = 0;
-    long commitNanos = BACKLOG_COMMIT_NANOS;
+    long commitNanos = 0;
     sink.writeResponses(List.of(events.createPopulation(0)));
     isCurrent.set(false);
     for (int count = 0; count < population; count += BACKLOG_COUNT) {
@@ -117,9 +116,10 @@ public final class IndexBenchmark {
         List<Event> part =
             backlog.subList(start, Math.min(backlog.size(), start + EVENTS_PER_BATCH));
         List<ReadResponse> batch = List.of(ReadResponse.newBuilder().addAllEvents(part).build());
-        if (wallNanos + System.nanoTime() >= commitNanos) {
+        Duration interval = Duration.ofSeconds(sink.allowsLongStaging() ? 16 : 4);
+        if (wallNanos + System.nanoTime() >= commitNanos + interval.toNanos()) {
           sink.writeResponses(batch);
-          commitNanos = wallNanos + System.nanoTime() + BACKLOG_COMMIT_NANOS;
+          commitNanos = wallNanos + System.nanoTime();
         } else {
           sink.stageResponses(batch);
         }

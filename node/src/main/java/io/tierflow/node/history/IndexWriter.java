@@ -191,6 +191,11 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
     }
 
     @Override
+    public boolean allowsLongStaging() {
+      return sink.allowsLongStaging();
+    }
+
+    @Override
     public void writeResponses(List<ReadResponse> responses) throws IOException {
       Damage reported = damage;
       if (reported != null && reported.readStartNanos() - openNanos > 0) {
