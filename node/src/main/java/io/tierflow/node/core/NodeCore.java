@@ -142,7 +142,12 @@ public final class NodeCore implements Network.Listener {
         new ReplicaLoops(context.nodeId(), List.copyOf(loops), disk.log().getRecoveredGroupIds());
     clusterHealth = new ClusterHealthTracker(context);
     healthMonitor =
-        new HealthMonitor(context, settings.health(), replicaLoops, this::onHealthChanged);
+        new HealthMonitor(
+            context,
+            settings.health(),
+            replicaLoops,
+            gateway.getAdmissionGates()::isClusterOverloaded,
+            this::onHealthChanged);
     diskId = disk.log().getDiskId();
     maxFeatureLevel = settings.getFeatureLevels().getMax();
     statusCollector = new StatusCollector(context, control, this::getMetadata);

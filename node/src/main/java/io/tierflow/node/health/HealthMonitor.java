@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -57,12 +58,13 @@ public final class HealthMonitor {
       LoopContext context,
       HealthSettings settings,
       Replicas replicas,
+      BooleanSupplier isClusterOverloaded,
       Consumer<NodeHealth> healthListener) {
     this.context = context;
     this.settings = settings;
     this.replicas = replicas;
     this.healthListener = healthListener;
-    policy = new HealthPolicy(settings);
+    policy = new HealthPolicy(settings, isClusterOverloaded);
     localDelay = new DelayAverage(settings);
   }
 

@@ -1,8 +1,10 @@
 package io.tierflow.node.health;
 
+import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.HealthProbe;
 import io.tierflow.protocol.schema.NodeHealth;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Derives a node's health from its delay and those of its peers. A node is demoted (degraded or
@@ -20,6 +22,7 @@ final class HealthPolicy {
   private static final int MAX_BACKOFF_MULTIPLE = 64;
 
   private final HealthSettings settings;
+  private final BooleanSupplier isClusterOverloaded;
   private NodeHealth health = NodeHealth.HEALTHY;
   private int slowUpdateCount;
   private long backoffNanos;
@@ -27,8 +30,9 @@ final class HealthPolicy {
   /** The last time at which the node was degraded, or still had half the delay of a slow node. */
   private long lastSlowNanos;
 
-  HealthPolicy(HealthSettings settings) {
+  HealthPolicy(HealthSettings settings, BooleanSupplier isClusterOverloaded) {
     this.settings = settings;
+    this.isClusterOverloaded = isClusterOverloaded;
   }
 
   /** {@code reports} are those of the peers that are not silent, of {@code peerCount} in all. */
@@ -36,7 +40,12 @@ final class HealthPolicy {
       long nowNanos, long delayNanos, List<HealthProbe> reports, int peerCount) {
     // With one peer left, every commit needs this node wherever the leader is.
     int majority = Math.max(2, peerCount / 2 + 1);
-    slowUpdateCount = countFasterPeers(delayNanos, reports) >= majority ? slowUpdateCount + 1 : 0;
+    // Overloaded peers queue each call for the target delay, and have no capacity for more groups.
+    boolean isWithinQueueDelay =
+        isClusterOverloaded.getAsBoolean()
+            && delayNanos <= SLOW_FACTOR * CreditGrants.TARGET_DELAY_NANOS;
+    boolean isSlow = !isWithinQueueDelay && countFasterPeers(delayNanos, reports) >= majority;
+    slowUpdateCount = isSlow ? slowUpdateCount + 1 : 0;
     boolean isStillSlow = countFasterPeers(2 * delayNanos, reports) > 0;
     if (slowUpdateCount >= CONFIRMATION_COUNT) {
       if (health == NodeHealth.HEALTHY) {
