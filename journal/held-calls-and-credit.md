@@ -47,4 +47,9 @@ The excess waits beside the queue, like that of a busy slot: a burst is served, 
 
 At twice the capacity of 423 creations/s, on one node: no unknown outcome in 21,139 calls, the first refusal after 588 ms, and a median latency of 601 ms.
 
-**Remains.** A call that causes long steps in an existing instance is answered before they run, so nothing counts them.
+## Remains
+
+A publication is acknowledged once it is buffered, which costs less than its jobs. In five minutes at three times the capacity, `relay` acknowledged about 15,000 messages a second, and its jobs stayed at the capacity of
+3,200 a second, which is 6,400 messages. The rest waited in the buffers, and was still being worked off two minutes later. Nothing bounds that but the messages' TTL and the disk.
+
+A call that causes long steps in an existing instance is answered before they run, so nothing counts them.

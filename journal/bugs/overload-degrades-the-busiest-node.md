@@ -13,4 +13,6 @@ Goodput fell from 7,200 to 5,500 messages/s meanwhile.
 
 **Cost.** A smaller fault that begins during an overload moves no leadership until the overload ends. A node without clients does not see the overload, and is judged as before.
 
+**Result.** Five minutes of `relay` at three times the capacity, with retrying clients and a kill, had no election except for that kill and its return. While the population was created, without refusals, the same node was still degraded once, at 50 ms.
+
 **Test.** `HealthPolicyTest`.

@@ -21,6 +21,8 @@ The checker found no violation in any trial. After the last one, `local stop` re
 
 **Test.** `OverloadTest.aLastingLossOfCapacityIsRefusedOnArrival`, an expected failure.
 
+**Checked again.** The argument holds for a large loss. At a tenth of the capacity, the calls of the first 2 s are 14 s of work, so some must be refused late. At a fifth, as in the test, all could be served in 9 s, and refusing them is a choice that keeps new calls served.
+
 ## Planned stops
 
 A restarted node warmed up for 41 s, on the same cores as the two that carried the load. That would explain this trial, but not the report, whose nodes had their own machines.
