@@ -38,4 +38,5 @@ So a third of the writes, the disk space and the page cache costs about 12 us pe
 
 LZ4's acceleration of 2 took 17% less time for 5% more bytes, and blocks of 8 KiB had 6% fewer bytes for twice the work in each lookup. Neither was adopted.
 
-Sizes that the cluster plans with, such as a slot's bytes, are now compressed sizes. A merge can write more than it reads if it separates records that compressed well together; it is then aborted as if another program had filled the disk.
+Sizes that the cluster plans with, such as a slot's bytes, are now compressed sizes. A merge can write more than it reads if it separates records that compressed well together; if the disk runs out, it is aborted as if another program had filled the disk.
+That takes values that repeat within each run and differ between the runs. A step plans for half of the free space, so twice the inputs' size still fits. The merge of a store that no step can divide still requires that its live records fit before compression, since their own ratio is unknown.

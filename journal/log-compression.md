@@ -31,6 +31,7 @@ Using the segment's first bytes in place was rejected: their padding has no chec
 Zstandard would save another 80 bytes per message and replica, for about 5 us on the path of each commit.
 
 The index and the usual retention count plain sizes. Otherwise a compressible load would multiply the memory of a read and the time of a replay. The limits for an absent replica count stored sizes, and so last longer.
+An independent reader found the gap in that: the last segment is never deleted, and could hold gigabytes of repeated values. Its compression now ends once it has saved twice the segment's size (`LogCompressionTest.highlyCompressibleEntriesDoNotOutlastTheRetention`). Sealing it early would leave allocated space that no limit counts.
 
 | Against the padding | Verdict |
 | --- | --- |

@@ -18,6 +18,9 @@ final class BatchWriter {
   /** A batch is larger only if it holds a single record. */
   private static final int MAX_BATCH_BODY_BYTES = 4 << 20;
 
+  /** Bounds the plain size of the last segment, which no retention can delete. */
+  private static final int MAX_COMPRESSION_RATIO = 3;
+
   volatile LongConsumer syncListener = _ -> {};
 
   final AtomicLong syncCount = new AtomicLong();
@@ -111,7 +114,8 @@ final class BatchWriter {
     // A single block cannot shrink, and the largest records leave no room for a dictionary.
     boolean isCompressible =
         segment.getBatchBytes(plainBytes) > segment.header.blockBytes()
-            && plainBytes <= MAX_BATCH_BODY_BYTES;
+            && plainBytes <= MAX_BATCH_BODY_BYTES
+            && segment.savedBytes < (MAX_COMPRESSION_RATIO - 1L) * segment.header.allocatedBytes();
     EntryCompressor batchCompressor = isCompressible ? compressor : null;
     LogRecord dictionary = batchCompressor == null ? null : batchCompressor.startBatch(segment);
     int maxBytes = plainBytes + (dictionary == null ? 0 : dictionary.getSizeBytes());

@@ -69,6 +69,23 @@ class LogCompressionTest {
     assertThat(reopened.getBaseIndex()).isGreaterThan(300 - SETTINGS.retentionBytes() / 1000);
   }
 
+  /** The last segment is never deleted, and would hold all of these entries. */
+  @Test
+  void highlyCompressibleEntriesDoNotOutlastTheRetention() {
+    LogFixture large = new LogFixture(1, new LogSettings(64 << 10, 256 << 10, 64), 5);
+    GroupLog log = large.openGroup(1);
+    LogEntry.Builder entry =
+        LogEntry.newBuilder().setTerm(1).setMutations(ByteString.copyFrom(new byte[10_000]));
+    for (int index = 1; index <= 200; index++) {
+      log.appendEntry(entry.setIndex(index).build());
+      log.setRetainedIndex(index);
+      log.setFlushedIndex(index);
+      large.runBackgroundTasks();
+    }
+
+    assertThat((200 - log.getBaseIndex()) * 10_000).isLessThan(256 << 10);
+  }
+
   @Test
   void eachFlippedByteIsReportedOrChangesNoEntry() {
     int dictionaryHitCount = 0;
