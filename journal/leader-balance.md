@@ -49,7 +49,7 @@ At 300,000 messages/s, a loop was full at a cost of about 1.4. **This is a repla
 | And a very slow node gives up its only one | 8.6; 7.5 | 0.5; 0.7 | 0 | 18; 29 |
 | Any slow node gives one to a node with as many | Not recorded; 6.5 | Not recorded; 0.5 | Not recorded; 8.9 | Not recorded; 38 |
 
-The transfers include those that sort the initial placement. The last two designs need the balance by count to spare the sender for a while. With constant speeds they moved 6 to 22 leaderships again at the end of that time, and gained little.
+Its speeds are those of the client loops, and not the engines' own times, which that build did not report. The transfers include those that sort the initial placement. The last two designs need the balance by count to spare the sender for a while. With constant speeds they moved 6 to 22 leaderships again at the end of that time, and gained little.
 The commit "Let a slow node pass a leadership to one that leads equally many" has the last one.
 
 Not built:
@@ -61,6 +61,28 @@ Not built:
 | Fewer slots for the partitions of doubled nodes | Slots take minutes to move, and leaders change within seconds |
 | Repeating a slow call elsewhere | Only the leader can execute it |
 | A lower priority for flushes and merges | The nodes that are last have no idle time, so their merges would only fall behind |
+
+## On one machine
+
+**Equal nodes.** 3 x 4 cores with 16 partitions, 600 workers and no synthetic warm-up. The build before these changes and the one with them, [the paced writes](peer-writes.md) included, ran alternately, beside a second cluster under load.
+Windows are 10 s and 6 s. Cells are publish p50 / p99 in ms and CPU per message in us. The checker found no violation.
+
+| | Before | After |
+| --- | --- | --- |
+| `shipment`, 30,000/s | 17 / 76, 256; 10 / 43, 237; 10 / 52, 242 | 9 / 45, 237; 10 / 62, 243; 12 / 60, 256 |
+| `dispatch`, 9,900/s | 10 / 29, 518; 9 / 27, 518; 9 / 25, 525 | 9 / 21, 504; 11 / 138, 501; 14 / 88, 556 |
+
+The CPU is equal. Two of the three windows of `dispatch` had a worse p99, one of them on a busy host; the cause was not found. `relay` and the second cluster, which had a slow node, exceeded the time limit of the runs and gave no figure.
+
+**A starved node is mostly not detected.** Three nodes of one core led 2, 1 and 1 partitions at 6,000 messages/s, and the first shared its core with the generator and a busy process, on a busy machine.
+
+| Build | p99, ms | Moves |
+| --- | --- | --- |
+| Before | 621; 913 | Degraded once, late |
+| After | 1,106; 1,014; 2,419; 971 | By speed in the first run, after 37 s: the longest wait per second fell from 1.5 to 2.5 s to about 0.1. Degraded in the other three, late |
+
+So this case shows no gain. In the last run the starved node reported 39 to 61 us per command and the others 58 to 67, and its engines were 10% busy. Its runs are shorter than a time slice, so the waits for the core probably fall between them.
+The measure sees a machine that executes slowly, and a loop that is full. I had meant to count a congested node as loaded too, which would not have helped, since the ratio fails as well. The delay of a loop's ticks is the next candidate.
 
 ## Cost
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * If the partitions do not divide evenly, some nodes must lead one more than the others. Under a
  * high load, this moves that leadership from a slow machine to a fast one. A machine's speed is the
- * time that its engines take per command, including their waits for a core.
+ * time that its engines take per command, which omits the waits between their runs.
  *
  * <p>A move only exchanges the counts of two nodes, so {@link LeaderBalancer} does not undo it. See
  * journal/leader-balance.md.
