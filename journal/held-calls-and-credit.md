@@ -30,13 +30,13 @@ A hold has three causes, which need different answers: a queue (count it), a sta
 | Before, with the index | 7,500 | 1,044 |
 | After, without the index | 12,000 | 157; 24 on warmer nodes |
 
-**Cost.** While a partition has a long queue, calls that wait for it delay the other calls of the partitions that send to it. Their mean latency is then limited to about 0.4 s.
+**Cost.** While a partition has a long queue, calls that wait for it delay the other calls of the partitions that send to it. Their mean latency is then limited to about 0.4 s. The notice does not know which partition a call waits for, so calls that wait for a stopped one then keep their credit as long. A tester saw refusals from that in 2 of 7 runs.
 
 ## Long first steps
 
 The same rule would let eight long creations block a gateway's other calls. [A bound at the leader](bugs/surge-of-long-creations-is-admitted.md) had failed because its refused calls
 became the whole partition's backlog. The notice now says that the leader is still running a new instance's steps, and the gateway gives that process or message name a credit of its own (`StartLimits`).
-The excess waits beside the queue, like that of a busy slot: a burst is served, and an overload refuses only that process.
+The excess waits beside the queue, with an overload detector of its own: a burst is served, and an overload refuses only that process. It first counted as the partition's backlog, [which refused others](bugs/long-creations-refuse-other-calls.md).
 
 | Option | Verdict |
 | --- | --- |

@@ -55,7 +55,8 @@ final class CreditAllocator {
     long newerCapacity = capacity / 4 * newer.size() / credits.size();
     splitCapacity(standing, standingCapacity, false);
     splitCapacity(newer, newerCapacity, false);
-    long slowCapacity = capacity * slow.size() / credits.size();
+    long slowCapacity =
+        Math.max(capacity * slow.size() / credits.size(), Math.min(slow.size(), capacity / 4));
     splitCapacity(slow, slowCapacity, false);
     splitCapacity(oldest, capacity - standingCapacity - newerCapacity - slowCapacity, false);
     return false;

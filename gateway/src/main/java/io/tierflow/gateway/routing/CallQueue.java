@@ -25,6 +25,9 @@ final class CallQueue {
 
   private static final int MAX_SEARCHES = 8;
 
+  /** See {@link OverloadDetector#isDroppingBacklog}. */
+  private static final long MAX_OVERLOAD_WAIT_NANOS = 2_000_000_000L;
+
   /** The key of the searches' concurrency limit. All other keys are slots. */
   private static final int SEARCH_LIMIT_KEY = -1;
 
@@ -38,7 +41,7 @@ final class CallQueue {
   private final Set<Call> inFlight = new LinkedHashSet<>();
   private final Map<Integer, ConcurrencyLimit> concurrencyLimits = new HashMap<>();
 
-  final StartLimits startLimits = new StartLimits(this::queueCall);
+  final StartLimits startLimits;
 
   /** The calls in flight that use credit. Searches, result waits and held calls do not. */
   private final CallBudget window = new CallBudget();
@@ -60,6 +63,7 @@ final class CallQueue {
   CallQueue(CoreContext context, Runnable onCallAdded) {
     this.onCallAdded = onCallAdded;
     this.context = context;
+    startLimits = new StartLimits(context, this::queueCall);
     backoffTimer = new DeadlineTimer(context, context::requestFlush);
   }
 
@@ -88,9 +92,9 @@ final class CallQueue {
     inheritedCreditEndNanos = nowNanos + 2 * CreditGrants.TARGET_DELAY_NANOS;
   }
 
-  /** Returns the number of calls that wait for credit, for their slot or for their process. */
+  /** Returns the number of calls that wait for credit or for their slot. */
   int getBacklogCount() {
-    return Math.max(0, getLoadCount() - credit) + slotBacklogCount + startLimits.getWaitingCount();
+    return Math.max(0, getLoadCount() - credit) + slotBacklogCount;
   }
 
   /** Returns the number of calls that the leader must answer before a new one. */
@@ -103,12 +107,11 @@ final class CallQueue {
   }
 
   /**
-   * Returns whether {@code call} would wait behind others of its slot or process, or behind other
-   * searches.
+   * Returns whether {@code call} would wait behind others of its slot, or behind other searches.
    */
   boolean isAtConcurrencyLimit(Call call) {
     ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(call));
-    return (limit != null && limit.hasWaiting()) || startLimits.hasWaitingCalls(call);
+    return limit != null && limit.hasWaiting();
   }
 
   /** Returns one slot whose calls wait for its concurrency limit, or -1. */
@@ -169,20 +172,20 @@ final class CallQueue {
    * Moves calls into flight, as far as the credit allows. A call in backoff holds back the later
    * calls of its slot.
    *
-   * @param maxWaitNanos a call that has waited longer for its first attempt is too late
+   * @param isDroppingBacklog see {@link OverloadDetector#isDroppingBacklog}
    * @param onTooLate must remove the calls that it receives, which could no longer be served
    */
-  List<Call> takeDueCalls(long nowNanos, long maxWaitNanos, Consumer<Call> onTooLate) {
+  List<Call> takeDueCalls(long nowNanos, boolean isDroppingBacklog, Consumer<Call> onTooLate) {
     List<Call> due = new ArrayList<>();
     List<Call> late = new ArrayList<>(0);
     List<Call> diverted = new ArrayList<>(0);
     BitSet delayedSlots = new BitSet(0);
-    boolean hasBacklog = getBacklogCount() > 0;
+    boolean hasBacklog = getBacklogCount() > 0 || startLimits.getWaitingCount() > 0;
     Iterator<Call> calls = queued.iterator();
     while (calls.hasNext() && window.callCount < credit && window.sizeBytes < MAX_WINDOW_BYTES) {
       Call call = calls.next();
       if (call.deadlineNanos <= nowNanos
-          || (hasBacklog && call.isObsolete(nowNanos, maxWaitNanos, estimateAnswerNanos()))) {
+          || (hasBacklog && isObsolete(call, isDroppingBacklog, nowNanos))) {
         late.add(call);
       } else if (call.notBeforeNanos > nowNanos) {
         delayedSlots.set(call.getSlot());
@@ -207,6 +210,12 @@ final class CallQueue {
     diverted.forEach(this::queueWaitingCalls);
     late.forEach(onTooLate);
     return due;
+  }
+
+  private boolean isObsolete(Call call, boolean isDroppingBacklog, long nowNanos) {
+    boolean isWaitLimited = isDroppingBacklog || startLimits.isDroppingBacklog(call, nowNanos);
+    return call.isObsolete(
+        nowNanos, isWaitLimited ? MAX_OVERLOAD_WAIT_NANOS : Long.MAX_VALUE, estimateAnswerNanos());
   }
 
   private void endAttempt(Call call) {

@@ -1,7 +1,6 @@
 package io.tierflow.gateway.routing;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.gateway.routing.AdmissionGates.Admission;
 import io.tierflow.protocol.Limits;
@@ -19,9 +18,6 @@ public final class PartitionChannel {
 
   /** The same for a call to a starved slot. */
   private static final double MAX_STARVED_BACKLOG = 1;
-
-  /** See {@link OverloadDetector#isDroppingBacklog}. */
-  private static final long MAX_OVERLOAD_WAIT_NANOS = SECONDS.toNanos(2);
 
   public final int partitionId;
   public final LeaderLink link;
@@ -92,6 +88,9 @@ public final class PartitionChannel {
       return true;
     }
     gate.recordArrival();
+    if (!calls.startLimits.admitCall(call)) {
+      return false;
+    }
     boolean hasTime = estimateWaitNanos() <= call.deadlineNanos - call.submittedNanos;
     if (!overload.isOverloaded(call.submittedNanos)) {
       return hasTime;
@@ -248,9 +247,8 @@ public final class PartitionChannel {
     }
     RequestBatch.Builder batch = takeNotices();
     long batchBytes = 0;
-    long maxWaitNanos =
-        overload.isDroppingBacklog(nowNanos) ? MAX_OVERLOAD_WAIT_NANOS : Long.MAX_VALUE;
-    for (Call call : calls.takeDueCalls(nowNanos, maxWaitNanos, onTooLate)) {
+    for (Call call :
+        calls.takeDueCalls(nowNanos, overload.isDroppingBacklog(nowNanos), onTooLate)) {
       if (batchBytes > Limits.BATCH_BYTES) {
         link.sendToLeader(batch);
         batch = link.createBatch();

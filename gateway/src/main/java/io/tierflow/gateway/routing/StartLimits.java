@@ -32,13 +32,17 @@ final class StartLimits {
     private final NavigableSet<Call> waiting = new TreeSet<>(Call.SEND_ORDER);
     private int heldCount;
 
+    /** The partition's own detector would refuse the calls of other triggers too. */
+    private final OverloadDetector overload;
+
     /**
      * Twice the duration of the last held call that was answered. An older call waits for more than
      * its turn, as in an endless loop, and must not keep the others out.
      */
     private long maxAgeNanos;
 
-    private Limit(Trigger trigger) {
+    private Limit(Trigger trigger, OverloadDetector overload) {
+      this.overload = overload;
       this.trigger = trigger;
     }
 
@@ -51,11 +55,13 @@ final class StartLimits {
   }
 
   private final Map<Trigger, Limit> limits = new LinkedHashMap<>();
+  private final CoreContext context;
   private final Consumer<Call> onReleased;
   private int waitingCount;
 
   /** {@code onReleased} must queue a call that has waited here. */
-  StartLimits(Consumer<Call> onReleased) {
+  StartLimits(CoreContext context, Consumer<Call> onReleased) {
+    this.context = context;
     this.onReleased = onReleased;
   }
 
@@ -63,10 +69,24 @@ final class StartLimits {
     return waitingCount;
   }
 
-  /** Returns whether {@code call} would wait behind others of its trigger. */
-  boolean hasWaitingCalls(Call call) {
+  /** Counts an arrival. Returns false if {@code call} would wait in an overload of its trigger. */
+  boolean admitCall(Call call) {
     Limit limit = findLimit(call);
-    return limit != null && !limit.waiting.isEmpty();
+    if (limit == null) {
+      return true;
+    }
+    limit.overload.recordArrivals(1);
+    if (limit.waiting.isEmpty() || !limit.overload.isOverloaded(call.submittedNanos)) {
+      return true;
+    }
+    limit.overload.extendOverload(call.submittedNanos);
+    return false;
+  }
+
+  /** {@link OverloadDetector#isDroppingBacklog} for the trigger of {@code call}. */
+  boolean isDroppingBacklog(Call call, long nowNanos) {
+    Limit limit = findLimit(call);
+    return limit != null && limit.overload.isDroppingBacklog(nowNanos);
   }
 
   /** Returns false, and keeps {@code call}, if its trigger has {@code maxCount} calls in flight. */
@@ -93,15 +113,23 @@ final class StartLimits {
     Trigger trigger = findTrigger(call.getRequest());
     if (trigger != null && !call.isRunningSteps) {
       call.isRunningSteps = true;
-      call.startLimit = limits.computeIfAbsent(trigger, Limit::new);
+      call.startLimit = limits.computeIfAbsent(trigger, this::createLimit);
       call.startLimit.heldCount++;
     }
   }
 
+  private Limit createLimit(Trigger trigger) {
+    return new Limit(
+        trigger, new OverloadDetector(context.settings.maxSlowdownMillis(), context.getNanos()));
+  }
+
   /** Call before {@link #endAttempt}. */
   void recordAnswer(Call call, long nowNanos) {
-    if (call.isRunningSteps && call.startLimit != null) {
-      call.startLimit.maxAgeNanos = 2 * (nowNanos - call.sentNanos);
+    Limit limit = call.startLimit;
+    if (limit != null) {
+      limit.maxAgeNanos = call.isRunningSteps ? 2 * (nowNanos - call.sentNanos) : limit.maxAgeNanos;
+      limit.overload.recordAnswers(
+          1, limit.waiting.size(), context.hasRecentFailover(nowNanos), nowNanos);
     }
   }
 

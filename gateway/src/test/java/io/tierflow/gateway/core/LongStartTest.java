@@ -59,6 +59,19 @@ class LongStartTest extends OfferedLoadTestBase {
   }
 
   @Test
+  void surgeCausesNoRefusalOfOtherCallsBeyondTheCredit() {
+    for (int step = 1; step <= 4_000; step++) {
+      submitStarts(1, false);
+      offerLoad(step % 100 == 0 ? 300 : 0, 1);
+      fixture.runMillis(4);
+    }
+    fixture.runMillis(5_000);
+
+    assertThat(startCounts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
   void burstWaitsAndIsNotRefused() {
     for (int step = 0; step < 30; step++) {
       submitStarts(20, false);

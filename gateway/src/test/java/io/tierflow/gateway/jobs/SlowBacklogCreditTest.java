@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +26,18 @@ class SlowBacklogCreditTest {
 
   private final List<JobSession.Credit> credits =
       Stream.generate(() -> new JobSession.Credit(new JobSession(link))).limit(8).toList();
+
+  @Test
+  void slowPartitionKeepsCreditWhenThereIsLessThanOneForEach() {
+    JobSession.Credit oldest = credits.getFirst();
+    credits.forEach(credit -> credit.setBacklog(true, credit.equals(oldest) ? 0 : 50_000));
+
+    for (int round = 0; round < 50; round++) {
+      CreditAllocator.allocateCredit(new ArrayList<>(credits), 6, false, round * ROUND_NANOS);
+      assertThat(oldest.getUnusedCount()).isPositive();
+      credits.stream().skip(1).forEach(credit -> credit.receivedCount = credit.issueLimit);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"1, 70, 100", "160, 0, 25"})
