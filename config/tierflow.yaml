@@ -89,7 +89,7 @@
 # The least time between two iterations of the event loops, at most 10ms. A few ms save CPU on many lightly loaded nodes, and add about five times that to each call. (TIME)
 #min-loop-period: 0s
 
-# The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long. (TIME)
+# The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long. While the node still compiles, half of them wait for up to four times as long. (TIME)
 #warm-up: 20s
 
 # How long calls are queued while a partition's capacity is below its usual demand, before the excess is refused. Less than 400ms acts as 400ms. (TIME)

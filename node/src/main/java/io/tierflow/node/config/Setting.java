@@ -94,7 +94,7 @@ public enum Setting {
   WARM_UP(
       "TIME",
       "20s",
-      "The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long."),
+      "The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long. While the node still compiles, half of them wait for up to four times as long."),
   // Gain at 0s: a loss of capacity is refused on arrival after 0.4 s, and no call waits for
   // seconds.
   // Not the default, because the API promises to queue a slowdown of up to 3 s. Lower it if all
