@@ -1,20 +1,16 @@
-# The index and exports showed a step before other slots had confirmed it
+# The index and exports show a step before other slots have confirmed it
 
-**Found by** an independent test of 0.4.0.
+**Open.** Found by an independent test of 0.4.0, which documents it.
 
 **Symptom.** While a key's partition was down, the events had a user task whose boundary message was not registered. A consumer that reacted with a message without a TTL lost it.
 
-**Cause.** Responses, jobs and lists wait until an instance is settled. Events were written by the transaction that caused them.
+**Cause.** Responses, jobs and lists wait until an instance is settled. Events are written by the transaction that causes them.
 
-**Fix.** From feature level 5, an instance with an undrained subscription keeps its events in its own record, which that transaction writes anyway. The transaction that settles it writes them as pages, with their original times.
-
-| Option, neither built | Outcome |
+| Option | Outcome |
 | --- | --- |
-| Mark the pages, and let each consumer wait | Changes the public stream, and every consumer needs a buffer |
-| Hold any amount, in records of their own | The release of a multi-instance's events would itself take many transactions, during which the instance must stay unsettled |
+| Keep up to 16 KiB of a step's events in its instance, until that is settled | Built in 302ab78a9, and undone: [`completeUntil` passed those events](complete-until-precedes-held-events.md) |
+| The same, and hold `completeUntil` at the oldest held event | Not built. Left to try |
+| Mark the pages, and let each consumer wait | Not built. Changes the public stream, and every consumer needs a buffer |
+| Hold any amount, in records of their own | Not built. The release of a multi-instance's events would itself take many transactions, during which the instance must stay unsettled |
 
-**Cost.** The events of such a step are written twice.
-
-**Open.** The events leave at once if they exceed 16 KiB, if the step takes several transactions without an undrained wait, if the same transaction has settled an earlier step, or if a new consumer takes a snapshot.
-
-**Tests.** `ListedRecordTest.recordsNoEventOfAStepUntilItHasTakenEffect`. `recordsNoEventOfALargeStepUntilItHasTakenEffect` is expected to fail.
+**Test.** `ListedRecordTest.recordsNoEventOfAStepUntilItHasTakenEffect` is expected to fail.

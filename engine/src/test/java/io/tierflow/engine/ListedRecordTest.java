@@ -65,40 +65,9 @@ class ListedRecordTest extends EngineFixture {
   }
 
   @Test
-  void recordsNoEventOfAStepUntilItHasTakenEffect() {
-    beginUnconfirmedStep(Level.INSTANCES, "{}");
-    assertThat(listTasksOfEvents()).containsExactly("first");
-
-    restartPartitions();
-    cluster.lossProbability = 0;
-    cluster.runFor(2_000);
-
-    assertThat(listTasksOfEvents()).containsExactly("first", "first", "second");
-  }
-
-  @Test
-  void previousFeatureLevelHoldsNoEvent() {
-    cluster.featureLevel = 4;
-    beginUnconfirmedStep(Level.INSTANCES, "{}");
-    cluster.lossProbability = 0;
-
-    assertThat(listTasksOfEvents()).contains("second");
-  }
-
-  @Test
   @ExpectedFailure(message = "the tasks in the events of an unconfirmed step")
-  void recordsNoEventOfALargeStepUntilItHasTakenEffect() {
-    String value = "'" + "x".repeat(7_000) + "'";
-    beginUnconfirmedStep(Level.VARIABLES, "{'a':%1$s,'b':%1$s,'c':%1$s}".formatted(value));
-    cluster.lossProbability = 0;
-
-    assertThat(listTasksOfEvents())
-        .as("the tasks in the events of an unconfirmed step")
-        .doesNotContain("second");
-  }
-
-  private void beginUnconfirmedStep(Level level, String variables) {
-    cluster.historyLevel = level;
+  void recordsNoEventOfAStepUntilItHasTakenEffect() {
+    cluster.historyLevel = Level.INSTANCES;
     long key =
         deployAndStart(
             "{'key':'remote'}",
@@ -110,18 +79,41 @@ class ListedRecordTest extends EngineFixture {
     Request.Builder completion = client.startRequestForKey(key);
     completion
         .getCompleteUserTaskBuilder()
-        .setVariables(TestClient.toJson(variables))
         .setUserTaskKey(listUserTasks(key).getUserTasks(0).getUserTaskKey());
     cluster.lossProbability = 1;
     client.submitHeldRequest(completion);
+
+    List<String> elementIds =
+        cluster.eventPages.stream()
+            .flatMap(page -> EventPages.decodeEvents(page).stream())
+            .map(event -> event.getUserTask().getElementId())
+            .toList();
+
+    cluster.lossProbability = 0;
+    assertThat(elementIds).contains("first");
+    assertThat(elementIds)
+        .as("the tasks in the events of an unconfirmed step")
+        .doesNotContain("second");
   }
 
-  private List<String> listTasksOfEvents() {
-    return cluster.eventPages.stream()
-        .flatMap(page -> EventPages.decodeEvents(page).stream())
-        .map(event -> event.getUserTask().getElementId())
-        .filter(elementId -> !elementId.isEmpty())
-        .toList();
+  /** A checkpoint's time bounds `completeUntil`, so no later page may have an earlier event. */
+  @Test
+  void writesNoEventLaterThanItsTime() {
+    cluster.historyLevel = Level.INSTANCES;
+    client.deployResource(Models.createProcess(PROCESS, connectItems(START, RECEIVE, END)));
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(client.createInstanceRequest(PROCESS, "k", "{'key':'remote'}"));
+    cluster.runFor(2_000);
+    int pageCount = cluster.eventPages.size();
+    long completeMillis = cluster.nowMillis;
+
+    cluster.lossProbability = 0;
+    cluster.runFor(10_000);
+
+    assertThat(cluster.eventPages).isNotEmpty();
+    assertThat(cluster.eventPages.stream().skip(pageCount))
+        .flatMap(EventPages::decodeEvents)
+        .noneMatch(event -> event.getTimeMillis() < completeMillis);
   }
 
   /** NOT_FOUND would remove a task of format 1 or 2 from a list that lacks the next task. */

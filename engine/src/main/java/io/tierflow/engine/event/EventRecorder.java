@@ -162,11 +162,6 @@ public final class EventRecorder implements VariableListener {
     pending.writePages();
   }
 
-  /** Call it between steps, while {@code instance} is settled. */
-  public void recordSettlement(io.tierflow.engine.state.instance.Instance instance) {
-    pending.markSettled(instance);
-  }
-
   PendingEvents getPendingEvents() {
     return pending;
   }

@@ -7,7 +7,6 @@ import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
-import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.protocol.EventPages;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Event;
@@ -16,18 +15,11 @@ import io.tierflow.protocol.event.Variable;
 import io.tierflow.protocol.schema.EventPage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The events and the net token changes of one run of a transaction, until they become pages. */
 final class PendingEvents {
   private static final int MAX_PAGE_BYTES = 64 << 10;
-
-  /** Each transaction of the instance writes its held events again. */
-  private static final int MAX_HELD_BYTES = 16 << 10;
-
-  private static final int MIN_HOLDING_FEATURE_LEVEL = 5;
 
   /** Keeps an event with the longest ids below 1 MiB. */
   private static final int MAX_DELTAS_PER_EVENT = 32;
@@ -64,7 +56,6 @@ final class PendingEvents {
   /** None has the count 0. */
   private final List<TokenDelta> deltas = new ArrayList<>(2);
 
-  private final List<Instance> settledInstances = new ArrayList<>(0);
   private boolean isSnapshot;
 
   PendingEvents(WorkflowState state, EngineHost host) {
@@ -113,64 +104,17 @@ final class PendingEvents {
     }
   }
 
-  /**
-   * A step of {@code instance} may be acknowledged, so this transaction holds none of its events.
-   */
-  void markSettled(Instance instance) {
-    boolean hasEvents =
-        !events.isEmpty()
-            || !deltas.isEmpty()
-            || instance.getAttributes().getHeldEventPagesCount() > 0;
-    if (hasEvents && !settledInstances.contains(instance)) {
-      settledInstances.add(instance);
-    }
-  }
-
   void writePages() {
+    if (events.isEmpty() && deltas.isEmpty()) {
+      return;
+    }
     addTokenEvents();
-    for (int index = 0; index < state.getLoadedInstanceCount(); index++) {
-      Instance instance = state.getLoadedInstance(index);
-      if (!tryHoldEvents(instance) && instance.getAttributes().getHeldEventPagesCount() > 0) {
-        instance.getAttributes().getHeldEventPagesList().forEach(this::writePage);
-        instance.editAttributes().clearHeldEventPages();
-      }
-    }
-    if (!events.isEmpty()) {
-      encodePages(events, this::writePage);
-    }
-  }
-
-  /**
-   * Keeps the events of a step in its instance until other slots have confirmed its waits. A
-   * snapshot is not held, because a consumer takes the end of all snapshots for a complete state.
-   */
-  private boolean tryHoldEvents(Instance instance) {
-    if (instance.getAttributes().getUndrainedSubscriptionCount() == 0
-        || settledInstances.contains(instance)
-        || state.getTransaction().getFeatureLevel() < MIN_HOLDING_FEATURE_LEVEL) {
-      return false;
-    }
-    Predicate<PendingEvent> isOwn = pending -> pending.process().getInstance().equals(instance);
-    List<PendingEvent> held = events.stream().filter(isOwn).toList();
-    List<ByteString> pages = new ArrayList<>(instance.getAttributes().getHeldEventPagesList());
-    encodePages(held, pages::add);
-    if (held.stream().anyMatch(pending -> pending.event().getIsSnapshot())
-        || pages.stream().mapToInt(ByteString::size).sum() > MAX_HELD_BYTES) {
-      return false;
-    }
-    if (events.removeIf(isOwn)) {
-      instance.editAttributes().clearHeldEventPages().addAllHeldEventPages(pages);
-    }
-    return true;
-  }
-
-  private void encodePages(List<PendingEvent> pageEvents, Consumer<ByteString> consumer) {
     EventPage.Builder page = EventPage.newBuilder();
     int pageBytes = 0;
     PendingEvent previous = null;
-    for (PendingEvent pending : pageEvents) {
+    for (PendingEvent pending : events) {
       if (pageBytes >= MAX_PAGE_BYTES) {
-        consumer.accept(page.build().toByteString());
+        writePage(page.build());
         page = EventPage.newBuilder();
         pageBytes = 0;
         previous = null;
@@ -181,7 +125,7 @@ final class PendingEvents {
       page.addEvents(event);
     }
     if (pageBytes > 0) {
-      consumer.accept(page.build().toByteString());
+      writePage(page.build());
     }
   }
 
@@ -221,13 +165,14 @@ final class PendingEvents {
     return event.build();
   }
 
-  private void writePage(ByteString value) {
+  private void writePage(EventPage page) {
     Transaction transaction = state.getTransaction();
     ByteString key =
         EventPages.createKey(
             transaction.getSlot(),
             transaction.getCheckpoint(),
             Keys.getCounter(transaction.generateKey()));
+    ByteString value = page.toByteString();
     transaction.put(key, value);
     transaction.runAfterSuccess(() -> host.addEventPage(key, value));
   }

@@ -315,11 +315,8 @@ public final class SubscriptionBarrier implements InputBarrier {
     execution.getStartLockTransitions().releaseSettledStarts();
     for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
       Instance instance = execution.getState().getLoadedInstance(index);
-      if (isSettled(instance)) {
-        execution.getEventRecorder().recordSettlement(instance);
-        if (instance.getAttributes().getHeldChangesCount() > 0) {
-          execution.getListedRecords().releaseChanges(instance);
-        }
+      if (instance.getAttributes().getHeldChangesCount() > 0 && isSettled(instance)) {
+        execution.getListedRecords().releaseChanges(instance);
       }
     }
     for (int index = 0; index < localAnswers.size(); index++) {
