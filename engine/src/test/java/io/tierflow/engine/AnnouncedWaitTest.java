@@ -20,6 +20,7 @@ import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,9 +97,8 @@ class AnnouncedWaitTest extends EngineFixture {
   void announcementIsNoWaitAndEndsWithItsInstance() {
     String setKey = createScript("setKey", "key", "=\"remote\"");
     long key = deployAndStart("{'key':'k'}", connectItems(START, setKey, DELAY, WAIT, RECEIVED));
-    Request.Builder search = client.startRequest(Slots.getSlotOfCorrelationKey("remote"));
-    search.clearRequestId().getFindInstancesBuilder().setCorrelationKey("remote");
-    ConfirmHit hit = client.sendAndExpectOk(search).getPage().getUnconfirmedHits(0);
+    assertThat(searchRemoteKey()).isEmpty();
+    ConfirmHit hit = ConfirmHit.newBuilder().setKey(key).setCorrelationKey("remote").build();
     Request.Builder confirmation = client.startRequestForKey(key).clearRequestId();
     assertThat(client.sendRequest(confirmation.setConfirmHit(hit)).getStatus())
         .isEqualTo(Response.Status.NOT_FOUND);
@@ -106,6 +106,24 @@ class AnnouncedWaitTest extends EngineFixture {
     client.cancelInstance(key);
 
     cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void searchHitHasOnlyTheWaitAmongSpilledAnnouncements() {
+    String timers =
+        createNode(
+            "subProcess",
+            "each",
+            Models.createLoop(false, "", ""),
+            connectItems(createNode("startEvent", "eachStart"), DELAY, WAIT));
+    String stop = createCatch("stopped", createMessage("stop"));
+    deployAndStart(
+        "{'key':'remote','items':" + formatRange(150) + "}",
+        connectItems(START, createNode("parallelGateway", "fork"), timers)
+            + connectItems("fork", stop));
+    cluster.runFor(1_000);
+
+    assertThat(searchRemoteKey()).map(ConfirmHit::getSubscriptionKeysCount).containsExactly(1);
   }
 
   @Test
@@ -139,6 +157,12 @@ class AnnouncedWaitTest extends EngineFixture {
     cluster.blockedSlots.clear();
     cluster.resumeTasks();
     client.waitForResponse(callId);
+  }
+
+  private List<ConfirmHit> searchRemoteKey() {
+    Request.Builder search = client.startRequest(Slots.getSlotOfCorrelationKey("remote"));
+    search.clearRequestId().getFindInstancesBuilder().setCorrelationKey("remote");
+    return client.sendAndExpectOk(search).getPage().getUnconfirmedHitsList();
   }
 
   private boolean isAnsweredAtOnce(String name, String key) {

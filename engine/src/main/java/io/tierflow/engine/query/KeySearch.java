@@ -132,7 +132,7 @@ public final class KeySearch {
   }
 
   private void addSubscriber(Subscriber subscriber) {
-    if (subscriber.isForSignal()) {
+    if (subscriber.isForSignal() || subscriber.isAnnouncement()) {
       return;
     }
     ConfirmHit.Builder hit = addHit(subscriber.getProcessInstanceKey());

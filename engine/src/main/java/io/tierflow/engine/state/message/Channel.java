@@ -265,6 +265,9 @@ public final class Channel {
 
   /** Inserts a new subscriber behind those of its group that began to wait no later. */
   public void addSubscriber(SubscriberGroup group, Subscriber subscriber) {
+    if (isAnnouncement(name)) {
+      subscriber.markAnnouncement();
+    }
     long livePosition = isSignal() ? 0 : getLivePosition(group);
     subscriber.openPosition = livePosition == 0 ? log.getEndPosition() : livePosition;
     subscribers.addEntry(subscriber.getKey(), subscriber);

@@ -12,7 +12,12 @@ public final class Subscriber {
   private final long key;
   private final long rootInstanceKey;
   private final String mailboxKey;
-  private final long calledInstanceKey;
+
+  /**
+   * Equals {@link #rootInstanceKey} in an announcement, whose spilled record has no channel name.
+   */
+  private long calledInstanceKey;
+
   private final ConsumerCursor cursor = new ConsumerCursor();
   long waitStartMillis;
   long openPosition;
@@ -69,7 +74,16 @@ public final class Subscriber {
   }
 
   public boolean isCalled() {
-    return calledInstanceKey != 0;
+    return calledInstanceKey != 0 && !isAnnouncement();
+  }
+
+  /** Whether this stands for a timer before a wait, and not for a wait. */
+  public boolean isAnnouncement() {
+    return calledInstanceKey == rootInstanceKey;
+  }
+
+  void markAnnouncement() {
+    calledInstanceKey = rootInstanceKey;
   }
 
   public long getWaitStartMillis() {
