@@ -115,9 +115,12 @@ final class DeploymentInstaller {
 
   /**
    * No move can hold a deployment that a restored log must repeat before it serves, or a
-   * reclamation, for which the moves wait themselves.
+   * reclamation or a partly installed deployment, for which the moves wait themselves.
    */
   private boolean isWaitingForMove() {
+    if (state.counters.deploymentPosition != 0) {
+      return false;
+    }
     int partitionId = state.getPartitionId();
     for (SlotMove move : state.environment.metadata.getMovesList()) {
       boolean isActive =

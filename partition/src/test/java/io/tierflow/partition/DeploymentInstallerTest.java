@@ -109,6 +109,28 @@ class DeploymentInstallerTest {
   }
 
   @Test
+  void moveDoesNotHoldAPartlyInstalledDeployment() {
+    PartitionFixture fixture = new PartitionFixture(1);
+    fixture.publishDeployment(createDeployment(0, "a"));
+    fixture.publishDeployment(createDeployment(0, "b", "throw", "c"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    fixture.publishDeploymentSequences();
+    // The copy becomes current while the new leaders scan their start events.
+    fixture.isUpdatingStartEvents = true;
+    List.of(1, 2).forEach(fixture::startNewTerm);
+    fixture.publishMove(MOVE, SlotMove.Phase.MOVING);
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(readStepLog(fixture, 1)).isEqualTo("ab");
+
+    fixture.isUpdatingStartEvents = false;
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(readStepLog(fixture, 1)).isEqualTo("abthrowc");
+    fixture.publishDeploymentSequences();
+    fixture.awaitReport(2, MOVE, MoveReport.Step.ACQUIRED);
+  }
+
+  @Test
   void thePartitionsOfALoopHoldOneLargeDeploymentAtATime() {
     PartitionFixture fixture = new PartitionFixture(1);
     fixture.sessions.get(1).setHeld(true);
