@@ -214,19 +214,21 @@ final class ControlLeader {
     if (members.onHeartbeat(nodeId, heartbeat)) {
       planReplicas();
     }
-    heartbeat.getReportsList().forEach(report -> applyReport(nodeId, report));
+    heartbeat.getReportsList().forEach(report -> applyReport(nodeId, heartbeat, report));
     state.recordLedPartitions(
         nodeId,
         heartbeat.getReportsList().stream()
             .map(tagged -> tagged.getReport().getGroupId())
             .collect(Collectors.toSet()));
     requestProposal();
-    publisher.answerHeartbeat(
-        nodeId,
-        heartbeat.getMetadataIndex(),
+    ControlMessage.Update.Builder answer =
         ControlMessage.Update.newBuilder()
             .setChallenge(members.getChallenge(nodeId))
-            .setPurgeRound(watermark.getRound()));
+            .setPurgeRound(watermark.getRound());
+    if (getCommitted().getFeatureLevel() >= TimeComparison.MIN_FEATURE_LEVEL) {
+      answer.setLeaderMillis(channel.getNowMillis());
+    }
+    publisher.answerHeartbeat(nodeId, heartbeat.getMetadataIndex(), answer);
   }
 
   /** The caller repeats a call that is dropped here. */
@@ -289,7 +291,8 @@ final class ControlLeader {
         .build();
   }
 
-  private void applyReport(int nodeId, ControlMessage.Report tagged) {
+  private void applyReport(
+      int nodeId, ControlMessage.Heartbeat heartbeat, ControlMessage.Report tagged) {
     GroupReport report = tagged.getReport();
     Group group = state.findGroup(report.getGroupId());
     if (group != null
@@ -300,7 +303,7 @@ final class ControlLeader {
       mover.applyReport(report);
       eventRetention.addReport(report);
       watermark.addReport(report, tagged.getPurgeRound());
-      times.addReport(report, channel.getNowMillis());
+      times.addReport(report, heartbeat, channel.getNowMillis());
       reclaimer.addReferences(report.getReferences());
       backups.onReport(report);
     }

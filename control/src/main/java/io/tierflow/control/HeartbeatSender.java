@@ -43,6 +43,11 @@ final class HeartbeatSender {
   private final Map<Integer, Entry> entryByGroup = new TreeMap<>();
   private final ControlMessage.Heartbeat.Builder template = ControlMessage.Heartbeat.newBuilder();
   private long purgeRound;
+
+  /** A lower bound of the monotonic time of that term's leader, less this node's. */
+  private long leaderOffsetMillis;
+
+  private long leaderOffsetTerm = -1;
   private long sentMillis = -INTERVAL_MILLIS;
   private boolean awaitingAnswer;
   private boolean isSuspended;
@@ -137,6 +142,10 @@ final class HeartbeatSender {
   void onAnswer(ControlMessage.Update update) {
     awaitingAnswer = false;
     purgeRound = update.getPurgeRound();
+    if (update.hasLeaderMillis()) {
+      leaderOffsetMillis = update.getLeaderMillis() - channel.getNowMillis();
+      leaderOffsetTerm = update.getTerm();
+    }
     if (update.getChallenge() != template.getChallenge()) {
       template.setChallenge(update.getChallenge());
       requestHeartbeat();
@@ -171,6 +180,9 @@ final class HeartbeatSender {
             .setIsDiskStalled(isReplicaStorageStalled || copy.isSaveStalled());
     if (copy.getNewest().getFeatureLevel() >= HEALTH_FEATURE_LEVEL) {
       heartbeat.setHealth(health);
+    }
+    if (leaderOffsetTerm == channel.getLeader().getTerm()) {
+      heartbeat.setMinLeaderMillis(channel.getNowMillis() + leaderOffsetMillis);
     }
     for (Entry entry : entryByGroup.values()) {
       GroupReport.Builder report = entry.report().toBuilder();

@@ -319,9 +319,8 @@ final class ActivePartition {
             .setCheckpoint(state.counters.causalContext.getCheckpoint())
             .setEventBytes(state.eventBuffer.getWrittenBytes())
             .setStateBytes(stateBytes);
-    if (state.counters.causalContext.getFeatureLevel() >= 5) {
-      builder.setTimeMillis(state.counters.timeMillis);
-    } else {
+    boolean isLevelFive = state.counters.causalContext.getFeatureLevel() >= 5;
+    if (!isLevelFive) {
       builder.clearBusyMicrosPerSecond();
     }
     Optional.ofNullable(referenceScanner)
@@ -332,7 +331,10 @@ final class ActivePartition {
     restoreTarget.createReport().ifPresent(builder::setRestore);
     outgoingMoves.forEach(move -> builder.addMoves(handoffSource.createReport(move)));
     incomingMoves.forEach(move -> builder.addMoves(handoffTarget.createReport(move)));
-    GroupReport report = builder.build();
-    state.runAfterCommit(() -> state.environment.reportSink.reportGroup(report));
+    state.runAfterCommit(() -> {
+      // With a time from before the commit, a slow commit would look like a late clock.
+      builder.setTimeMillis(isLevelFive ? state.counters.timeMillis : 0);
+      state.environment.reportSink.reportGroup(builder.build());
+    });
   }
 }

@@ -215,6 +215,25 @@ class HeldEffectSimulationTest {
     assertThat(scenario.cluster.getNewestMetadata().getHasTimeDifference()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "20000, true"})
+  void lastingDelayNeitherShowsNorHidesADifferenceOfClocks(long skewMillis, boolean isShown) {
+    Scenario scenario =
+        new Scenario(1, ClusterSettings.createDefault(2, 2).withReplicationFactor(1));
+    scenario.cluster.tolerateClockError(Duration.ofMillis(skewMillis));
+    ClockErrorTest.restartMachines(
+        scenario, List.of(scenario.cluster.getMachine(1)), Duration.ofMillis(-skewMillis));
+    scenario.runForMillis(7_000);
+
+    long delayNanos = Duration.ofMillis(2_300).toNanos();
+    scenario.network.addFilter((_, _, envelope) -> envelope.hasControl() ? delayNanos : 0);
+
+    for (int second = 0; second < 15; second++) {
+      scenario.runForMillis(1_000);
+      assertThat(scenario.cluster.getNewestMetadata().getHasTimeDifference()).isEqualTo(isShown);
+    }
+  }
+
   @Test
   void ttlStartsAtTheAnswerOfAPublicationWhoseCommitStalls() {
     Scenario scenario = new Scenario(1, 3, 1);
