@@ -9,6 +9,9 @@
 **Fix.** The headers in a point already have the size of the ignored step. `--time` now selects only points that precede it by both times. The end of an ignored step counts as a step back for the bisection.
 Storing the later time as the point's own was rejected: retention uses that, and [a wrong clock would delete the archive](wrong-clock-deletes-archive.md).
 
+A second independent test showed that this held only if the nodes restarted after the step: a running node ignores the step itself, so no header has it.
+Heartbeats now carry the step that their node ignores, and each point stores the one of most control voters. The control leader's own was rejected, because one wrong clock would then change the selection.
+
 **Cost.** If the step was an error, a time within it selects the last point before the step, or earlier by its size. The command prints that point's time. Level 4 stores no such size.
 
-**Tests.** `ArchiveClockTest.timeSelectsNoLaterWorkAfterAnUnverifiedCorrectionOfALateClock` and `timeSelectsItsPointAfterTheEndOfAnIgnoredStep`.
+**Tests.** `ArchiveClockTest.timeSelectsNoLaterWorkAfterAnUnverifiedCorrectionOfALateClock`, `timeSelectsNoLaterWorkAfterACorrectionUnderARunningNode`, `pointHasTheStepThatAMajorityIgnores` and `timeSelectsItsPointAfterTheEndOfAnIgnoredStep`.

@@ -61,14 +61,14 @@ public final class Manifests {
   }
 
   /**
-   * Returns the time of the cut by the clocks, if a partition's time was behind those. Nothing
-   * shows which of the two was right, so a limit on the time must hold for both.
+   * Returns the time of the cut by the clocks, if the nodes or a partition ignored a step forward.
+   * Nothing shows which of the two was right, so a limit on the time must hold for both.
    */
   public static long computeLatestMillis(BackupManifest cut) {
     return cut.getPartitionsList().stream()
         .filter(part -> part.getHeader().getLagMillis() > 0)
         .mapToLong(part -> part.getNextTimeMillis() + part.getHeader().getLagMillis())
-        .reduce(cut.getCutMillis(), Math::max);
+        .reduce(cut.getCutMillis() + cut.getIgnoredStepMillis(), Math::max);
   }
 
   public static OptionalInt findMissingSlot(BackupManifest manifest) {

@@ -211,6 +211,7 @@ final class ControlLeader {
             .setTotalBytes(heartbeat.getTotalBytes())
             .build());
     statistics.putHealth(nodeId, heartbeat.getHealth());
+    statistics.putIgnoredStep(nodeId, heartbeat.getIgnoredStepMillis());
     if (members.onHeartbeat(nodeId, heartbeat)) {
       planReplicas();
     }

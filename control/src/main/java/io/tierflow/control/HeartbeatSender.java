@@ -180,6 +180,8 @@ final class HeartbeatSender {
             .setIsDiskStalled(isReplicaStorageStalled || copy.isSaveStalled());
     if (copy.getNewest().getFeatureLevel() >= HEALTH_FEATURE_LEVEL) {
       heartbeat.setHealth(health);
+      heartbeat.setIgnoredStepMillis(
+          Math.max(0, channel.context.loop().getWallClock().getIgnoredStepMillis()));
     }
     if (leaderOffsetTerm == channel.getLeader().getTerm()) {
       heartbeat.setMinLeaderMillis(channel.getNowMillis() + leaderOffsetMillis);

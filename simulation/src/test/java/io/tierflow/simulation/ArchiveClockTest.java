@@ -3,6 +3,7 @@ package io.tierflow.simulation;
 import static io.tierflow.simulation.BackupCutTest.readValue;
 import static io.tierflow.simulation.BackupCutTest.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -14,6 +15,8 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,13 +67,26 @@ class ArchiveClockTest {
   /** The partitions' calendar time ignores the step for 10 minutes, and so do the points. */
   @Test
   void timeSelectsNoLaterWorkAfterAnUnverifiedCorrectionOfALateClock() {
+    assertTimeSelectsNoLaterWork(machine -> restartWithSkew(List.of(machine), 120_000));
+  }
+
+  /** The node ignores the step itself, so no partition's header has its size. */
+  @Test
+  void timeSelectsNoLaterWorkAfterACorrectionUnderARunningNode() {
+    assertTimeSelectsNoLaterWork(machine -> {
+      machine.getClock().setSynchronized(false);
+      machine.getClock().stepSystemClock(120_000);
+    });
+  }
+
+  private static void assertTimeSelectsNoLaterWork(Consumer<Machine> stepClock) {
     Scenario scenario = new Scenario(1, ONE_NODE);
     scenario.cluster.expectUnverifiedClocks();
     Machine machine = scenario.cluster.getMachine(0);
     ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
     long instanceKey = scenario.createRegister();
     writeValue(archive.backups, instanceKey, 1);
-    restartWithSkew(List.of(machine), 120_000);
+    stepClock.accept(machine);
     scenario.runForMillis(10_000);
     archive.waitForPoint();
     long limitMillis = machine.getClock().getSystemMillis();
@@ -99,6 +115,25 @@ class ArchiveClockTest {
     archive.waitForPoint();
 
     assertThat(archive.restoreInto(ONE_NODE, pointMillis).getCutMillis()).isEqualTo(pointMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1, 0", "5, 2, 120000", "4, 3, 0"})
+  void pointHasTheStepThatAMajorityIgnores(int featureLevel, int stepCount, long expectedMillis) {
+    Scenario scenario =
+        new Scenario(
+            1,
+            ClusterSettings.createDefault(3, 1),
+            LEVEL_FOUR.toBuilder().setMax(featureLevel).build());
+    scenario.cluster.expectUnverifiedClocks();
+    ArchiveScenario archive = new ArchiveScenario(scenario).startArchive();
+    Stream.concat(Stream.of(scenario.getLeader(0)), scenario.getFollowers(0).stream())
+        .limit(stepCount)
+        .forEach(machine -> machine.getClock().stepSystemClock(120_000));
+    scenario.runForMillis(2_000);
+
+    assertThat(archive.waitForPoint().getCut().getIgnoredStepMillis())
+        .isCloseTo(expectedMillis, within(10L));
   }
 
   @Test

@@ -47,7 +47,7 @@ final class ArchiveRun {
   /** Between the times of two leaders whose clocks agree. */
   private static final long CLOCK_SKEW_MILLIS = 2_000;
 
-  private static final int TIME_STEP_LEVEL = 5;
+  static final int TIME_STEP_LEVEL = 5;
 
   private final CoordinatorContext context;
   private final ClusterState state;

@@ -7,6 +7,7 @@ import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.Deployment;
@@ -72,8 +73,17 @@ public record CoordinatorContext(
                 : List.of())
         .setCheckpoint(header.getCheckpoint() - 1)
         .setCutMillis(getWallClockMillis())
+        .setIgnoredStepMillis(
+            header.getFeatureLevel() >= ArchiveRun.TIME_STEP_LEVEL ? computeIgnoredStepMillis() : 0)
         .setFeatureLevel(header.getFeatureLevel())
         .setHistorySettings(header.getHistory().getSettings().toBuilder().clearIndexNodeId());
+  }
+
+  /** A new leader has only its own clock until the first heartbeat. */
+  private long computeIgnoredStepMillis() {
+    return statistics.computeIgnoredStepMillis(
+        Groups.getNodeIds(session.getCommittedAssignment()),
+        Math.max(0, loop.getWallClock().getIgnoredStepMillis()));
   }
 
   ArchiveClient openArchive(String location, Purpose purpose) {

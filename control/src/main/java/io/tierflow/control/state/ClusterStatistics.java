@@ -4,6 +4,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlStatus;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.NodeHealth;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ public final class ClusterStatistics {
   private final Map<Integer, GroupReport> reportByGroup = new TreeMap<>();
   private final Map<Integer, ControlStatus.Disk> diskByNode = new TreeMap<>();
   private final Map<Integer, NodeHealth> healthByNode = new TreeMap<>();
+  private final Map<Integer, Long> ignoredStepMillisByNode = new TreeMap<>();
   private Set<Integer> suspectedNodeIds = Set.of();
 
   /** Returns false, and keeps the stored report, if that is newer by term and sequence. */
@@ -54,6 +56,24 @@ public final class ClusterStatistics {
   /** Returns {@link NodeHealth#HEALTHY} if the node has not reported. */
   public NodeHealth getHealth(int nodeId) {
     return healthByNode.getOrDefault(nodeId, NodeHealth.HEALTHY);
+  }
+
+  public void putIgnoredStep(int nodeId, long stepMillis) {
+    ignoredStepMillisByNode.put(nodeId, stepMillis);
+  }
+
+  /**
+   * Returns the clock step that a majority of those {@code nodeIds} that have reported ignores, or
+   * {@code defaultMillis} if none has reported.
+   */
+  public long computeIgnoredStepMillis(List<Integer> nodeIds, long defaultMillis) {
+    List<Long> steps =
+        nodeIds.stream()
+            .filter(ignoredStepMillisByNode::containsKey)
+            .map(ignoredStepMillisByNode::get)
+            .sorted()
+            .toList();
+    return steps.isEmpty() ? defaultMillis : steps.get((steps.size() - 1) / 2);
   }
 
   public void putDisk(ControlStatus.Disk disk) {
