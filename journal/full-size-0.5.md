@@ -78,3 +78,63 @@ My sampler first recorded each thread's bytes read instead of written, and my po
 
 1. What do the new formats, the balanced leaderships, the faster start and the index's catch-up change in the table above?
 2. Do three nodes with 5 million instances sustain 30,000 messages/s when each has its own disk, and do their disks level off? One machine has only one disk.
+
+## After the speed work: 167a2632
+
+The same commands on new VMs, whose hosts were busier. One generator lost up to 4.3 of its 8 vCPUs and sent up to 5 s late, so the rows "Took" omit it. With it, p99 was 413, 444, 4,850 and 4,102 ms.
+**The two runs had different machines, so only large differences mean anything.**
+
+| | 20 million instances, on 16 partitions | 16 to 64 partitions, at 30,000/s | 100,000/s | 200,000/s, with two kills | 300,000/s | 400,000/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Took** | 404 s | 239 s | p50 55, p99 307 ms | 78, 296 ms; one refusal | 137, 1,350 ms; 1.3% refused | 233, 2,008 ms; 4.6% refused |
+| **Limit** | 37 s | 113 s | 7 ms | 7 ms | 7 ms | 7 ms |
+| Half; 90%; the last | Generators: 401; 404; 404 s | Sources: 156; 201; 239 s | Gateways' means: 40; 55; 78 ms | 67; 74; 88 | 142; 183; 361 | 240; 306; 478 |
+| **Typical request**, ms | 102 | 21 | 32 | 58 | 99 | 162 |
+| Its stages | Held 64, network 11, commit 11, queue 8 | Network 9, commit 8, batch 4 | Commit 13, network 13, batch 5 | Network 24, commit 23, batch 7 | Network 35, commit 33, queue 13 | Queue 44, network 41, commit 41, gateway 18 |
+| **Slowest 1%**, ms | 1,289 | 172 | 214 | 306 | 1,801 | 1,557 |
+| Its stages | Gateway 840, held 253, queue 105 | Network 61, commit 47, held 22 | Network 70, commit 57, held 48 | Held 96, queue 56, network 51, gateway 48 | Gateway 1,405, commit 107, queue 105 | Gateway 1,142, queue 160, held 105 |
+| Computing | 0.76 | 0.89 | 1.05 | 1.48 | 1.81 | 2.03 |
+| Sending | 0.62 | 0.66 | 0.80 | 0.86 | 0.69 | 0.69 |
+| Waiting for the disk | 0.04 | 0.08 | 0.06 | 0.04 | 0.03 | 0.02 |
+| Withheld by the host: mean; worst | 0.69; 2.2 | 0.82; 2.5 | 0.76; 2.4 | 0.51; 1.9 | 0.61; 2.6 | 0.58; 2.4 |
+| Idle | 1.83 | 1.50 | 1.25 | 1.06 | 0.83 | 0.65 |
+| Idle, waiting for | The slowest leader | The rate limit | The next round trip | The same | The nodes that lead two | The same |
+| **The last were last** because of | Slower machines | A slower machine, which lost 1.0 vCPUs | Slower machines, r = 0.94 | More work: two leaderships | Two leaderships on a slower machine | Two leaderships, with loops at over 90% |
+
+| | Before | After |
+| --- | --- | --- |
+| 30,000/s with the resize and seven kills: p50, p99, longest, ms | 26, 188, 1,616 | 40, 214, 1,137 |
+| Stalls of those kills: median, worst, ms | 402, 1,615 | 468, 925; the longest wait in 4 s before them was 320 to 657 |
+| Longest wait at 200,000/s, ms | 2,404 | 1,937, during a node's return. The kills stalled for 1,009 and 593 |
+| Served of 400,000/s; calls with an unknown outcome | 355,000; 100 | 378,000; none |
+| Device writes per message at 100,000, 200,000, 300,000 and 400,000/s, KB | 8.6, 8.3, 9.8, 12.2 | 7.5, 5.0, 6.0, 5.8 |
+| A killed node listens: median, range, s | 2.5; 1.9 to 4.7 | 1.6; 1.3 to 3.8 |
+| It has all replicas admitted | 3.7; 3.2 to 6.6 | 4.1; 2.4 to 7.2 |
+| Record and engines match, polled twice a second | Not recorded | 0.1 to 1.1 s. None of 1,882 samples had two engines in one term |
+| `dispatch` and `relay` at 60,000/s: p50 / p99, ms | 63 / 245; 131 / 503 | 63 / 372; 128 / 461 |
+| `dispatch` at 90,000/s: median wait of a job | 10 s, on a trial build | 96 ms |
+| Refusals of the population's closed loop, in 320 s | 2.8 million | **12.2 million**, at the same rate of creations |
+| The index | 6 million instances after 17 minutes | All 20 million after 10 minutes, **but no search was answered** |
+| False warnings of cut links | 369 | 152 |
+| Violations | None | None, in 6.9 million verified messages |
+
+The index then created its search indexes, for up to 6 minutes instead of the 100 s that a free core needs. By then the higher loads had begun, so it dropped them again, and did not catch up with 100,000 messages/s and more.
+
+The second run also showed that the command's estimate of a resize had halved, to 61 s, because it counted compressed bytes.
+
+### Three nodes with a disk each
+
+5 million instances, a TTL of 5 minutes, and windows of 290 s, on VMs of 6 vCPUs with the node pinned to four. Both builds ran at the same time, on different machines.
+**One node of the new build lost 2.5 vCPUs to its host**, so its latencies say nothing, and it never led enough partitions for my script to kill it. The counts hold.
+
+| 30,000 messages/s, while messages expire | 0.4.0 | 167a2632 |
+| --- | --- | --- |
+| Device writes per message, KB | 12.3 | **6.8** |
+| Log; flushes; merges; index, MB/s | 126; 95; 90; 46 | 48; 40; 57; 52 |
+| CPU per message, µs | 203 | 231 |
+| Withheld by the host, mean | 0.75 | 1.43 |
+| Publish p50 / p99, ms; refused | 70 / 523; 1,324 | 178 / 1,500; 71,285 |
+| A node's disk after about 6, 10, 14 and 18 minutes of load, GiB | 14.0, 14.4, 15.8, 15.0 | 7.2, 8.1, 8.8, 9.4 |
+
+The new build's disk had not levelled off. The events of the first hour are [a part of that growth](garbage-bound.md), and the run cannot say whether they are all of it.
+With its own disk, 0.4.0 had a mean fsync of about a millisecond and still no sustained load, so these VMs cannot answer the second question.
