@@ -9,3 +9,11 @@
 **Cost.** A real cut is logged after 2.5 s instead of 1.25 s.
 
 **Test.** `LinkCutTest.onlyALastingCutIsLogged`.
+
+## Still open on busy machines
+
+The next full-size run had 152 such warnings, all around nine restarts. The routes were real: a restarted node had a working link to some peers within 0.5 s of listening, and to the last one only after up to 3.6 s. In three restarts the node itself logged the same links, and every route ended by itself.
+The worst node lost a quarter to a half of its processor time to the hypervisor meanwhile, and had no collection pause above 73 ms. The logs do not show which step was slow: the cold handshakes, or the synced write of `known-processes` that precedes a new process's first message.
+
+A longer delay would only move the limit. Logging only links that have worked since the peer's start would hide a firewall that was wrong from the start. Neither was done.
+`LinkCutTest.slowConnectionAfterARestartIsNotLoggedAsACut` is expected to fail.

@@ -38,6 +38,10 @@ final class PartitionLedger {
   long scanDurationMillis;
   long lastScanId;
   long bytesPerSlot;
+
+  /** The part of {@link #bytesPerSlot} that the compression of tables removes. */
+  long savedBytesPerSlot;
+
   boolean acquisitionsBlocked;
 
   private final Scheduler scheduler;
@@ -122,7 +126,8 @@ final class PartitionLedger {
             report.addBusiestSlotsBuilder().setSlot(slot).setCommandsPerSecond(loadBySlot[slot]));
     return report
         .setPurgeBoundMillis(boundMillis)
-        .setStateBytes(slots.length * bytesPerSlot)
+        .setStateBytes(slots.length * (bytesPerSlot - savedBytesPerSlot))
+        .setSavedStateBytes(slots.length * savedBytesPerSlot)
         .setCommandsPerSecond(Arrays.stream(slots).mapToLong(slot -> loadBySlot[slot]).sum());
   }
 

@@ -107,6 +107,18 @@ class ResizeTest {
   }
 
   @Test
+  void estimatesThePlainBytesOfCompressedTables() {
+    TestCluster cluster = TestCluster.startCluster(3, 3, 2);
+    cluster.ledger.bytesPerSlot = 1 << 20;
+    cluster.ledger.savedBytesPerSlot = 1 << 19;
+    cluster.runSeconds(3);
+
+    ResizePlan plan = cluster.expectOk(TestCluster.createResize(4)).getResizePlan();
+
+    assertThat(plan.getEstimatedBytes()).isEqualTo((Slots.COUNT / 2L) << 20);
+  }
+
+  @Test
   void pausesResumesAndCancels() {
     TestCluster cluster = TestCluster.startCluster(3, 3, 2);
     cluster.ledger.bytesPerSlot = 1 << 20;

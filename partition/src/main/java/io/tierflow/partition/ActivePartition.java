@@ -22,6 +22,7 @@ import io.tierflow.protocol.schema.ReferenceScan;
 import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
+import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,8 +59,10 @@ final class ActivePartition {
   private long reportSequence;
   private long nextReportMillis;
   private long reportedAssignmentEpoch;
-  private long stateBytes;
+  private StateSize stateSize = new StateSize(0, 0);
   private long recordedDeploymentSequence;
+
+  private record StateSize(long storedBytes, long savedBytes) {}
 
   ActivePartition(PartitionState state) {
     this.state = state;
@@ -238,12 +241,15 @@ final class ActivePartition {
     if (!state.counters.isRestoring) {
       events.onTick();
     }
-    dictionaryRemover.onTick(stateBytes);
+    dictionaryRemover.onTick(stateSize.storedBytes());
     long nowMillis = state.environment.getMonotonicMillis();
     if (nowMillis >= nextReportMillis) {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
       loadCounter.completeWindow(nowMillis, state.scheduler.getBusyNanos());
-      state.runInBackground(state.session.getStore()::estimateSizeBytes, size -> stateBytes = size);
+      KeyValueStore store = state.session.getStore();
+      state.runInBackground(
+          () -> new StateSize(store.estimateSizeBytes(), store.estimateSavedBytes()),
+          size -> stateSize = size);
       reportTrigger.requestRun();
     } else if (state.session.getCommittedAssignment().getEpoch() != reportedAssignmentEpoch) {
       reportTrigger.requestRun();
@@ -318,10 +324,11 @@ final class ActivePartition {
             .setIsCongested(state.environment.congestion.wasRecentlyCongested())
             .setCheckpoint(state.counters.causalContext.getCheckpoint())
             .setEventBytes(state.eventBuffer.getWrittenBytes())
-            .setStateBytes(stateBytes);
+            .setStateBytes(stateSize.storedBytes())
+            .setSavedStateBytes(stateSize.savedBytes());
     boolean isLevelFive = state.counters.causalContext.getFeatureLevel() >= 5;
     if (!isLevelFive) {
-      builder.clearBusyMicrosPerSecond();
+      builder.clearBusyMicrosPerSecond().clearSavedStateBytes();
     }
     Optional.ofNullable(referenceScanner)
         .map(ReferenceScanner::getResult)

@@ -30,6 +30,9 @@ public interface KeyValueStore extends KeyValueReader {
   /** Blocks briefly. */
   long estimateSizeBytes();
 
+  /** Returns what the compression of blocks removes from {@link #estimateSizeBytes}. Blocks. */
+  long estimateSavedBytes();
+
   /**
    * Sets the receiver of this store's damage, including damage that was found earlier. It runs on
    * any thread. A read that meets damage calls it and then finds nothing, so a task that it posts

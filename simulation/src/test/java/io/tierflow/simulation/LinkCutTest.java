@@ -10,6 +10,7 @@ import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.AppenderBase;
 import io.tierflow.node.relay.RelayNetwork;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -178,6 +179,17 @@ class LinkCutTest {
 
   @Test
   void onlyALastingCutIsLogged() {
+    assertOnlyLastingCutIsLogged(900);
+  }
+
+  /** On a busy machine, a restarted node needs over 3 s to confirm its last link. */
+  @Test
+  @ExpectedFailure(message = "warnings after a restart")
+  void slowConnectionAfterARestartIsNotLoggedAsACut() {
+    assertOnlyLastingCutIsLogged(3_500);
+  }
+
+  private static void assertOnlyLastingCutIsLogged(int connectionDelayMillis) {
     Scenario scenario = new Scenario(1, 5, 1);
     Machine restarted = scenario.getFollowers(CONTROL_GROUP_ID).getFirst();
     int slowNodeId = scenario.getLeader(CONTROL_GROUP_ID).getNodeId();
@@ -201,10 +213,10 @@ class LinkCutTest {
       // One connection takes longer than the others, as it does on a cold node.
       scenario.network.setLinkCut(restarted.getNodeId(), slowNodeId, true);
       restarted.start();
-      scenario.runForMillis(900);
+      scenario.runForMillis(connectionDelayMillis);
       scenario.network.healLinks();
       scenario.runForMillis(3_000);
-      assertThat(lines).isEmpty();
+      assertThat(lines).as("warnings after a restart").isEmpty();
 
       scenario.network.setLinkCut(restarted.getNodeId(), slowNodeId, true);
       scenario.runForMillis(5_000);

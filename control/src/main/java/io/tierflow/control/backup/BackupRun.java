@@ -208,7 +208,7 @@ final class BackupRun {
     long totalBytes = 0;
     for (Group group : state.getLivePartitions()) {
       BackupReport report = getReport(group.getGroupId());
-      long stateBytes = context.statistics().getReport(group.getGroupId()).getStateBytes();
+      long stateBytes = context.statistics().getPlainStateBytes(group.getGroupId());
       copiedBytes += report.getCopiedBytes();
       totalBytes += Math.max(report.getCopiedBytes(), report.hasBaseCheckpoint() ? 0 : stateBytes);
     }

@@ -104,12 +104,20 @@ public final class ClusterStatistics {
   }
 
   /**
-   * Returns the mean over all slots. One partition's own ratio is misleading during a resize,
-   * because its size includes slots that it has deleted and not yet compacted.
+   * Returns the size that a slot move or a backup copies, which is that without compressed blocks.
+   */
+  public long getPlainStateBytes(int groupId) {
+    GroupReport report = getReport(groupId);
+    return report.getStateBytes() + report.getSavedStateBytes();
+  }
+
+  /**
+   * Returns the mean plain size over all slots. One partition's own ratio is misleading during a
+   * resize, because its size includes slots that it has deleted and not yet compacted.
    */
   public long getBytesPerSlot(ClusterState state) {
     return state.getLivePartitions().stream()
-            .mapToLong(group -> getReport(group.getGroupId()).getStateBytes())
+            .mapToLong(group -> getPlainStateBytes(group.getGroupId()))
             .sum()
         / Slots.COUNT;
   }

@@ -121,6 +121,11 @@ public class SimulatedKeyValueStore extends SortedRecords implements KeyValueSto
   }
 
   @Override
+  public long estimateSavedBytes() {
+    return 0;
+  }
+
+  @Override
   public long estimateSizeBytes() {
     return sizeBytes;
   }

@@ -150,6 +150,11 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
   }
 
   @Override
+  public long estimateSavedBytes() {
+    return tables.estimateSavedBytes();
+  }
+
+  @Override
   public synchronized Snapshot createSnapshot() {
     requireNotClosed();
     startFlush();

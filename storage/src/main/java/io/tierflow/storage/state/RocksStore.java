@@ -77,6 +77,10 @@ final class RocksStore implements RocksReader {
   private volatile State state = State.OPEN;
   private volatile TableLayout layout;
 
+  private record Savings(TableLayout layout, long savedBytes) {}
+
+  private volatile Savings savings = new Savings(new TableLayout(List.of()), 0);
+
   /** The tables are outdated. A read must then follow the damage report on its way to a loop. */
   private volatile boolean hasDroppedBuffer;
 
@@ -282,6 +286,17 @@ final class RocksStore implements RocksReader {
     return getDamage() != null
         ? 0
         : callIfIntact(() -> inspector.sumMetadataBytes(includesFilters), 0L, false);
+  }
+
+  /** Reads the tables' properties once per layout. */
+  long estimateSavedBytes() {
+    TableLayout current = layout;
+    if (!savings.layout().equals(current) && getDamage() == null) {
+      long savedBytes =
+          callIfIntact(() -> inspector.estimateSavedBytes(current.getFiles()), 0L, false);
+      savings = new Savings(current, Math.max(0, savedBytes));
+    }
+    return savings.savedBytes();
   }
 
   void touchMetadata(boolean includesFilters) {

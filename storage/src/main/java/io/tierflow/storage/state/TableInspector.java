@@ -80,17 +80,20 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
    * the disk.
    */
   boolean needsBlockCompression(List<TableFile> inputs) throws RocksDBException {
-    Set<String> names = inputs.stream().map(TableFile::name).collect(Collectors.toSet());
-    long growthBytes =
-        db.getPropertiesOfAllTables(handle).entrySet().stream()
-            .filter(table -> names.contains(getFileName(table.getKey())))
-            .map(Map.Entry::getValue)
-            .filter(table -> !table.getCompressionName().equals(UNCOMPRESSED))
-            // A block stores about half of its keys' bytes.
-            .mapToLong(
-                table -> table.getRawValueSize() + table.getRawKeySize() / 2 - table.getDataSize())
-            .sum();
-    return growthBytes * 100 > TableFile.sumSizes(inputs) * MAX_GROWTH_PERCENT;
+    return estimateSavedBytes(inputs) * 100 > TableFile.sumSizes(inputs) * MAX_GROWTH_PERCENT;
+  }
+
+  /** Returns by how much {@code files} would grow without the compression of their blocks. */
+  long estimateSavedBytes(List<TableFile> files) throws RocksDBException {
+    Set<String> names = files.stream().map(TableFile::name).collect(Collectors.toSet());
+    return db.getPropertiesOfAllTables(handle).entrySet().stream()
+        .filter(table -> names.contains(getFileName(table.getKey())))
+        .map(Map.Entry::getValue)
+        .filter(table -> !table.getCompressionName().equals(UNCOMPRESSED))
+        // A block stores about half of its keys' bytes.
+        .mapToLong(
+            table -> table.getRawValueSize() + table.getRawKeySize() / 2 - table.getDataSize())
+        .sum();
   }
 
   private static String getFileName(String path) {

@@ -136,6 +136,8 @@ class CompressedTablesTest {
   private static void assertReadableRecords(KeyValueStore store, boolean isCompressed) {
     assertThat(store.estimateSizeBytes() / RECORD_COUNT)
         .isCloseTo(isCompressed ? 560 : 1_060, within(60L));
+    assertThat((store.estimateSizeBytes() + store.estimateSavedBytes()) / RECORD_COUNT)
+        .isCloseTo(1_060, within(60L));
     for (int id = 0; id < RECORD_COUNT; id++) {
       ByteString key = StoreFixture.createKey(id);
       assertThat(store.getAll(List.of(key))).containsExactly(createValue(id));
