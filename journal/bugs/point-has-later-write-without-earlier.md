@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint travels in the metadata and between nodes, but stock clients carry none. Each partition ends the cut when it learns of it.
 
-**Why no fix keeps the other promises.** Take partitions P and Q, and a moment at which P has ended the cut and Q has not learned of it. A client's write to P is then outside the cut.
+**The argument that no fix keeps the other promises.** Take partitions P and Q, and a moment at which P has ended the cut and Q has not learned of it. A client's write to P is then outside the cut.
 Its next write reaches Q through another gateway, and carries nothing of the first. Q has the same state and inputs as in a run without the first write, and without any cut. So one of three must hold:
 
 | Rule | Consequence |
@@ -20,3 +20,6 @@ A restore cannot repair it either: the logs of the two orders of those writes ar
 **Cost.** None.
 
 **Test.** `RestorablePointTest.pointHasAClientsEarlierWriteIfItHasTheLaterOne`, which is expected to fail.
+
+**A second reader found a gap in that argument.** It holds only if no answer may ever wait. P could hold its answers, but not its commits, until all partitions have ended the cut, and abandon the cut after a short timeout.
+That costs a round trip for some answers each second, and keeps the partitions independent. So this fix is left to try.
