@@ -27,7 +27,8 @@ class LongStartTest extends OfferedLoadTestBase {
   void holdLongStarts() {
     fixture.cluster.responder =
         request ->
-            request.hasCreateInstance() || request.getPublishMessage().getName().equals("long")
+            request.getCreateInstance().getProcessId().equals("long")
+                    || request.getPublishMessage().getName().equals("long")
                 ? FakeCluster.createResponse(Response.Status.HELD).setIsRunningSteps(isRunningSteps)
                 : Response.newBuilder();
     fixture.cluster.holdListener =
@@ -69,6 +70,32 @@ class LongStartTest extends OfferedLoadTestBase {
 
     assertThat(startCounts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
     assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
+  void refusalsAffectNoOtherProcessAndEndWithTheSurge() {
+    Request.Builder otherCreation = Request.newBuilder().setSlot(1);
+    otherCreation.getCreateInstanceBuilder().setProcessId("other");
+    Map<Outcome, Integer> otherCounts = new TreeMap<>();
+    for (int step = 0; step < 2_000; step++) {
+      submitStarts(1, false);
+      core.submitRequest(
+          otherCreation.build(),
+          10_000,
+          null,
+          result -> otherCounts.merge(result.outcome(), 1, Integer::sum));
+      fixture.runMillis(5);
+    }
+    fixture.runMillis(50);
+    assertThat(otherCounts).isEqualTo(Map.of(Outcome.OK, 2_000));
+    assertThat(startCounts).containsKey(Outcome.OVERLOADED);
+
+    fixture.runMillis(5_000);
+    startCounts.clear();
+    submitStarts(1, false);
+    fixture.runMillis(100);
+
+    assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 1));
   }
 
   @Test
