@@ -32,6 +32,9 @@ final class SearchIndexes {
   private final IndexHost host;
   private boolean isComplete;
 
+  /** A drop for the backlog that arose during the creation would cause the same backlog again. */
+  private boolean isBehindSinceCreation;
+
   /** The changes of indexed values in staged batches, since searches were last answered. */
   private long backlogChangeCount;
 
@@ -49,6 +52,9 @@ final class SearchIndexes {
   /** A drop is part of the open transaction, whose {@code status} refuses searches. */
   void onBatchStaged(Row status, long changeCount) throws SQLException {
     if (!database.defersSearchIndexes() || isCurrent(status)) {
+      return;
+    }
+    if (isBehindSinceCreation && status.getNumber(IS_RESYNCHRONIZING) == 0) {
       return;
     }
     backlogChangeCount += changeCount;
@@ -71,9 +77,11 @@ final class SearchIndexes {
       return;
     }
     backlogChangeCount = 0;
+    isBehindSinceCreation = false;
     if (!isComplete && hasSpaceForCreation(status)) {
       Schema.createSearchIndexes(database, session);
       isComplete = true;
+      isBehindSinceCreation = !isCurrent(status);
     }
   }
 

@@ -114,6 +114,28 @@ class SqliteIndexTest extends IndexRecoveryContract {
     assertThat(countInstanceIndexes() == 1).isEqualTo(isDropExpected);
   }
 
+  /** The writer applies nothing during the creation, so a drop for that backlog would repeat. */
+  @Test
+  void keepsItsSearchIndexesDuringTheBacklogOfTheirCreation() throws Exception {
+    ShipmentEvents events = new ShipmentEvents(Level.INSTANCES);
+    TestHost testHost = new TestHost();
+    testHost.isCreationSlow = true;
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS, testHost)) {
+      sink.writeResponses(List.of(events.createPopulation(2000)));
+      testHost.isCreationSlow = false;
+      sink.stageResponses(List.of(events.createPopulation(1000)));
+      sink.writeResponses(List.of());
+      assertThat(countInstanceIndexes()).isEqualTo(Index.getIndexes(Table.INSTANCE).size());
+
+      testHost.isBehind = false;
+      sink.writeResponses(List.of(events.createPopulation(1)));
+      testHost.isBehind = true;
+      sink.stageResponses(List.of(events.createPopulation(1000)));
+      sink.writeResponses(List.of());
+      assertThat(countInstanceIndexes()).as("after a later surge").isOne();
+    }
+  }
+
   @Test
   void createsItsSearchIndexesOnceTheDiskHasSpace() throws Exception {
     TestHost testHost = new TestHost();
@@ -131,6 +153,7 @@ class SqliteIndexTest extends IndexRecoveryContract {
   private static final class TestHost implements IndexHost {
     boolean isBehind;
     boolean hasSpace = true;
+    boolean isCreationSlow;
 
     @Override
     public boolean isCurrent(Cursor cursor, long completeMillis) {
@@ -139,6 +162,8 @@ class SqliteIndexTest extends IndexRecoveryContract {
 
     @Override
     public boolean hasFreeSpace(long sizeBytes) {
+      // This check directly precedes a creation.
+      isBehind |= isCreationSlow;
       return hasSpace;
     }
   }
