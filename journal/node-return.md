@@ -49,7 +49,7 @@ That agrees with the earlier figures, and with the 75 ms that the shorter warm-u
 
 ## Result
 
-Five million instances at scale 0.66, without the patch, on a quiet host. [Performance](../docs/performance.md#a-leaders-kill) has the commands. The old code was not measured on that host, so the gain of the three changes in the stall is not shown.
+Five million instances at scale 0.66, without the patch, on a quiet host. [Performance](../docs/performance.md#five-million-instances) has the commands. The old code was not measured on that host, so the gain of the three changes in the stall is not shown.
 
 | ms, in order | Stall at the kill | At the return |
 | --- | --- | --- |

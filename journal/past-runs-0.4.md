@@ -194,3 +194,42 @@ The index's thread took 7 to 8 µs of that, and 10 to 13 on a node with 5 millio
 | An event reaches a consumer of Kafka | p99 227, 229 and 232 ms | `NODES=1 NODE_CORES=1 bin/measure-history kafka --scale 0.03 --population 3000`: 5,300 events/s. At scale 0.05, on cores so busy that the node refused calls, the export did not catch up: p99 over 100 s |
 
 Neither lag has been measured on 3 x 4 cores or at scale 1.
+
+## Five million instances at the release
+
+**With 5 million instances, none of the measured loads was sustained.** This is one run of f20ebdf5, without an election. The host withheld 1,203 CPU seconds in 651 s, and the disk that the three nodes share
+took over 50 ms for about two fsyncs per node and second in the last window. After the population's creation and a restart, two runs of `bench --state D --population 5000000 --workers 2000 --threads 8 --message-ttl 5m` followed each other:
+one with `--scale 1,2,1.5,1 --warm-up 14s --duration 50s`, and one with `--scale 1 --warm-up 30s --duration 5m`.
+
+| Scale | Window | Served per second | Publish p50 / p99, ms | CPU per message, µs | Disk writes, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| 1, just after the restart | 50 s | 29,398 | 77 / 943 | 297 | 294 |
+| 2 | 50 s | 39,024 | 453 / 3,914 | 221 | 414 |
+| 1.5 | 50 s | 39,921 | 351 / 3,537 | 207 | 434 |
+| 1 | 50 s | 29,988 | 18 / 680 | 234 | 378 |
+| 1, while messages expire | 5 minutes | 29,704 | 33 / 1,820 | 250 | 372 |
+
+On a quiet host, an earlier build with its index paused had a p99 of 44 ms at scale 1, in a window of 12 s, and served 59,000 messages/s of scale 2. [The journal](tail-at-five-million.md) has those runs. Give each node its own disk.
+
+### Twenty kills
+
+Two runs of faaf7569 had 20 kills with 5 million instances, in three zones. The state fitted into the page cache. Each run began with a restart of all nodes, and the same node was killed each time.
+The first run ended before any message expired. The second had `--downtime 2s`, and expired messages as a steady load does.
+
+```sh
+export KEEP_DATA=1 OUTPUT_DIRECTORY=/var/tmp/large STATE_DIRECTORY=/dev/shm/state ZONES=a,b,c
+NODE_CORES=8 bin/measure bench --population 5000000 --threads 6 --workers 600 --scale 0.01 --warm-up 0 --duration 1s --verify-sample 10
+bin/measure chaos --scenario kill-leader --faults 14 --downtime 1s --fault-interval 2s --scale 0.66 --workers 2000 --warm-up 24s --verify-sample 1000
+```
+
+| Median / worst, ms | All 20 | 14 without expiry | 6 with expiry |
+| --- | --- | --- | --- |
+| Stall | 213 / 823 | 182 / 535 | 438 / 823 |
+| Wait of the dead gateway's clients | 213 / 1,226 | 176 / 548 | 609 / 1,226 |
+| Stall at that node's return | 335 / 891 | 316 / 492 | 541 / 891 |
+| Until p99 is under 50 ms again | 175 / 1,250 | 150 / 500 | 450 / 1,250 |
+| Jobs that waited for their timeout, a count | 2 / 33 | 2 / 5 | 8 / 33 |
+
+No call was refused or failed. The node listened about 3 s after its start, was ready after 23 to 24 s, and led after 27 to 34 s.
+With only 200,000 instances, release 0.3.0 stalled for 447 / 724 ms and for 461 / 741 ms at the return, and p99 needed 8.3 / 9.6 s.
+The journal traces [a failover](failover-order.md) and [a return](node-return.md).

@@ -29,10 +29,14 @@ bin/measure bench --workload WORKLOAD --scale SCALE --population 40000 --workers
 
 ## The targets
 
-[The runs on separate machines](full-size-0.5.md) give most of these figures, and each is from one run.
+The first three rows are from [three alternating runs](../docs/performance.md#five-million-instances). The others are mostly from [single runs on separate machines](full-size-0.5.md).
+Halving the writes removed most of the tail at 5 million instances, and cost 23% more CPU there. Compression explains about 20 of those 55 µs; I did not trace the rest.
 
 | Measure | Target | Result | What stands in the way |
 | --- | --- | --- | --- |
+| Stall of a kill at 5 million: median, worst | 200, 500 ms | 290, 386 ms in nine kills, from 301, 703 | The median did not move, and was not traced at this size. Without a fault the longest wait in 2 minutes is 193 to 331 ms |
+| Stall at its return, worst | 500 ms | **Met**: 337 ms, from 1,121 | |
+| p99 at 30,000/s | 50 ms | 49 to 62 ms, from 214 to 840 | A tenth of the messages needs three commits, and the nodes use 8.6 of their 12 cores. The p99 of jobs, with one commit fewer, is 40 to 49 ms |
 | Disk writes per message, with 5 million instances | 6 KB | 6.8 KB, from 12.3 | The index writes 1.7 KB, because each instance dirties [ten B-tree pages](index-catch-up.md). Merges write 1.9 KB, which [the bound on garbage](garbage-bound.md) demands |
 | Disk against the live state | Level, under 1.5 | 1.35 to 1.42, scaled down. At the real size a node still grew after 18 minutes | No run has outlasted the events' retention of an hour. A ratio of 1.25 would cost 2 KB more per message |
 | 48 nodes, 100,000/s: p99 | 100 ms | 307 ms; 187 before, on calmer hosts | The hosts. The typical call takes 32 ms with 1.25 vCPUs idle, and a gateway's mean follows its steal time with r = 0.94 |
