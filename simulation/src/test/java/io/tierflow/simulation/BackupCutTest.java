@@ -95,7 +95,7 @@ class BackupCutTest {
   @ParameterizedTest
   @CsvSource({"2, 3, 1", "3, 2, 1", "3, 1, 5"})
   void logsCoverAWholeResize(int countBefore, int countAfter, int restoredCount) {
-    Scenario scenario = new Scenario(1, 3, countBefore).startLoad(8);
+    Scenario scenario = new Scenario(1, 3, countBefore).startLoad(20);
     BackupScenario backups = new BackupScenario(scenario);
     backups.archive.failCalls(name -> name.contains("partition-1/") && name.endsWith("base"));
     backups.silenceClientsAtCut();

@@ -114,8 +114,6 @@ class SecurityTest {
     variables.put("GRPC_BIND", HOST + ":" + port);
     variables.put("HTTP_BIND", HOST + ":" + (port + 1));
     variables.put("STATS_BIND", HOST + ":" + (port + 2));
-    // This is also a check's timeout, and the first failed check closes a node's connections.
-    variables.put("CHECK_INTERVAL", TestCluster.TIMEOUT.toSeconds() + "s");
     for (int index = 0; index < 3; index++) {
       variables.put("GRPC_" + index, HOST + ":" + cluster.getGrpcPort(index % 2));
       variables.put("HTTP_" + index, HOST + ":" + (cluster.getGrpcPort(index % 2) + 1));

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -149,8 +150,8 @@ public final class LoadRun implements AutoCloseable {
     progress.accept("connecting %,d workers".formatted(settings.workerCount()));
     CompletableFuture<?> served = workers.startWorkers();
     // A first poll that is still within its own timeout is no lack of progress.
-    Duration timeout =
-        settings.progressTimeout().plus(settings.options().retryPolicy().attemptTimeout());
+    Duration attemptTimeout = settings.options().retryPolicy().attemptTimeout();
+    Duration timeout = Collections.max(List.of(settings.progressTimeout(), attemptTimeout));
     if (!waitUntil(() -> served.isDone() || hasViolations(), timeout)) {
       throw new IOException(
           "not all %d workers were served; check the cluster's status and the open file limit"

@@ -1,0 +1,10 @@
+# Tests that were weakened before 0.4.0
+
+**Problem.** A review of the commits from 0.3.0 to 0.4.0 found tests whose limits, workloads or assertions were loosened without a fault of the test. Each was restored, replaced by one as strict, or kept because the test was wrong.
+
+| Test | Had become | Now |
+| --- | --- | --- |
+| `BackupCutTest.logsCoverAWholeResize` | A load of 8 instead of 20, to shorten the rule removals | 20 again. It passes |
+| `SecurityTest`, the HAProxy example | A check every 60 s instead of the shipped 1 s, as a precaution | 1 s again. The wait for the nodes' readiness stays, because its absence was the test's fault |
+| `bench` and `chaos`, the workers' connection | The progress timeout plus one attempt's timeout | The longer of the two, which is the old limit at the defaults. Only a progress timeout below one attempt's timeout is extended, because a poll that has not timed out shows no lack of progress |
+| The audit's wait for health | The background delays end if a degraded node is the only problem | Kept. They reach 30 ms, and a node above 25 ms is degraded by design, so the old check demanded a false report. Every other problem must still end under the delays |
