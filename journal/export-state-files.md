@@ -18,4 +18,4 @@ topic or regular file, or else with the same addresses. It must be newer, becaus
 
 ## Limit
 
-For a pipe, a return to the source at another address looks like the end of a drill. That export needs `--state-file`.
+For a pipe, a return to the source at another address looks like the end of a drill during which the export was stopped. The command then [asks for `--state-file`](bugs/export-to-new-file-misses-return.md).

@@ -2,6 +2,8 @@ package io.tierflow.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.Lineage;
 import io.tierflow.protocol.event.Cursor;
@@ -26,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The default state files: one for each consumer and cluster, named
- * CONSUMER.OUTPUT.ADDRESSES.CLUSTER by its last run. A run begins with a copy of the file that
- * describes its output, so the export learns of a restore at any address. See
+ * CONSUMER.OUTPUT.ADDRESSES.SOURCE_TIME.CLUSTER by its last run. A run begins with a copy of the
+ * file that describes its output, so the export learns of a restore at any address. SOURCE_TIME is
+ * the modification time of the other cluster's file from which it was last copied, or 0. See
  * journal/export-state-files.md.
  */
 public final class DefaultStateFiles {
@@ -36,12 +39,24 @@ public final class DefaultStateFiles {
     String getName() {
       return file.getFileName().toString();
     }
+
+    long getSourceMillis() {
+      List<String> parts = Splitter.on('.').splitToList(getName());
+      return parts.size() == 5 ? Objects.requireNonNullElse(Longs.tryParse(parts.get(3)), 0L) : 0;
+    }
+
+    /** An export writes its file every few seconds, so one that ran beside this one is another. */
+    boolean canContinue(Candidate earlier) {
+      return modificationTime.compareTo(earlier.modificationTime) > 0
+          && (getSourceMillis() == 0 || getSourceMillis() >= earlier.modificationTime.toMillis());
+    }
   }
 
   private final Path directory;
   private final String prefix;
   private final boolean isOutputKnown;
   private final String outputPrefix;
+  private final String pipePrefix;
 
   /** Of the consumer, the destination and the addresses. It is the file's whole name in 0.4.0. */
   private final String commandHash;
@@ -61,6 +76,7 @@ public final class DefaultStateFiles {
     this.prefix = hashText(consumer) + ".";
     this.isOutputKnown = !output.isEmpty();
     this.outputPrefix = prefix + hashText(output) + ".";
+    this.pipePrefix = prefix + hashText("") + ".";
     this.commandHash =
         hashText(String.join(" ", consumer, destination, new TreeSet<>(addresses).toString()));
   }
@@ -85,9 +101,17 @@ public final class DefaultStateFiles {
       throw new IOException(Lineage.AWAITED_RESTORE_REASON);
     }
     String suffix = ".%016x".formatted(metadata.getClusterId());
-    Path file = directory.resolve(outputPrefix + commandHash + suffix);
+    Candidate selected = related.isEmpty() ? null : selectCandidate(related, metadata);
+    long sourceMillis = 0;
+    if (selected != null) {
+      sourceMillis =
+          isFromCluster(selected, metadata)
+              ? selected.getSourceMillis()
+              : selected.modificationTime().toMillis();
+    }
+    Path file = directory.resolve(outputPrefix + commandHash + "." + sourceMillis + suffix);
     try {
-      Path source = related.isEmpty() ? file : selectCandidate(related, metadata).file();
+      Path source = selected == null ? file : selected.file();
       for (Candidate candidate : related) {
         Path previous = candidate.file();
         if (candidate.isOwn() && candidate.getName().endsWith(suffix)) {
@@ -107,7 +131,7 @@ public final class DefaultStateFiles {
   /**
    * Returns the file of the cluster that shares the most history with {@code metadata}, unless the
    * same export has read another since. The addresses identify an export whose output is new or a
-   * pipe.
+   * pipe. Throws if they do not tell whether it has read another.
    */
   private Candidate selectCandidate(List<Candidate> related, Metadata metadata) {
     Candidate nearest =
@@ -122,11 +146,31 @@ public final class DefaultStateFiles {
                 .thenComparing(Candidate::modificationTime));
     Predicate<Candidate> hasSameOutput =
         candidate -> isOutputKnown && candidate.getName().startsWith(outputPrefix);
-    Predicate<Candidate> isSameExport =
-        related.stream().anyMatch(hasSameOutput)
-            ? hasSameOutput
-            : candidate -> candidate.getName().contains(commandHash);
-    return Stream.concat(Stream.of(nearest), related.stream().filter(isSameExport))
+    if (related.stream().anyMatch(hasSameOutput)) {
+      return findNewest(nearest, related.stream().filter(hasSameOutput));
+    }
+    Candidate selected =
+        findNewest(
+            nearest,
+            related.stream()
+                .filter(other -> other.getName().contains(commandHash))
+                .filter(other -> other.canContinue(nearest)));
+    Candidate successor =
+        findNewest(
+            selected,
+            related.stream()
+                .filter(other -> other.isOwn() && other.canContinue(selected))
+                .filter(other -> other.getName().startsWith(pipePrefix) != isOutputKnown));
+    if (successor.cursor().getClusterId() != selected.cursor().getClusterId()) {
+      throw new PermanentFailureException(
+          "This consumer has last read the related cluster %016x. If those events went to the same destination, pass --state-file %s. If that was a drill, pass --state-file %s"
+              .formatted(successor.cursor().getClusterId(), successor.file(), selected.file()));
+    }
+    return selected;
+  }
+
+  private static Candidate findNewest(Candidate first, Stream<Candidate> others) {
+    return Stream.concat(Stream.of(first), others)
         .max(Comparator.comparing(Candidate::modificationTime))
         .orElseThrow();
   }

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,16 +29,18 @@ class DefaultStateFilesTest {
 
   @Test
   void restoredClusterContinuesTheFileOfItsSourceAtAnyAddress() throws IOException {
-    writeCursor(selectFile("a:1", createCluster(1)), 1, 10);
+    Path source = selectFile("a:1", createCluster(1));
+    writeCursor(source, 1, 10);
     writeCursor(selectFile("a:1", createCluster(5)), 5, 50);
 
     Path restored = selectFile("b:1", createRestoredCluster(2, 1));
 
     assertThat(StateFile.readCursor(restored).getCheckpoint()).isEqualTo(10);
+    writeCursor(source, 1, 15);
     writeCursor(restored, 2, 20);
     assertThat(StateFile.readCursor(selectFile("c:1", createCluster(1))).getCheckpoint())
         .as("the source's own file")
-        .isEqualTo(10);
+        .isEqualTo(15);
   }
 
   @Test
@@ -65,8 +67,11 @@ class DefaultStateFilesTest {
   @CsvSource({"a:1, , ", "c:1, , ", "b:1, events, drill", "c:1, events, drill"})
   void ignoresTheNewerFileOfADrill(
       String address, @Nullable Path output, @Nullable Path drillOutput) throws IOException {
-    writeCursor(selectFile("a:1", output, createCluster(1)), 1, 90);
-    writeCursor(selectFile("b:1", drillOutput, createRestoredCluster(2, 1, 10)), 2, 200);
+    Path production = selectFile("a:1", output, createCluster(1));
+    writeCursor(production, 1, 85);
+    Path drill = selectFile("b:1", drillOutput, createRestoredCluster(2, 1, 10));
+    writeCursor(production, 1, 90);
+    writeCursor(drill, 2, 200);
 
     assertThat(
             StateFile.readCursor(selectFile(address, output, createRestoredCluster(3, 1, 80)))
@@ -93,15 +98,35 @@ class DefaultStateFilesTest {
     assertThat(directory.toFile().list()).hasSize(2);
   }
 
+  /** The same runs can be a return, or a drill during which the export was stopped. */
+  @ParameterizedTest
+  @CsvSource({"a:1, , , ", "c:1, , , ", "a:1, first, second, third"})
+  void refusesAReturnThatCannotBeToldFromTheEndOfADrill(
+      String address, @Nullable Path first, @Nullable Path second, @Nullable Path third)
+      throws IOException {
+    Path source = selectFile("a:1", first, createCluster(1));
+    writeCursor(source, 1, 90);
+    Path restored = selectFile("b:1", second, createRestoredCluster(2, 1, 10));
+    writeCursor(restored, 2, 200);
+
+    for (Metadata.Builder cluster : List.of(createCluster(1), createRestoredCluster(3, 1, 80))) {
+      assertThatThrownBy(() -> selectFile(address, third, cluster))
+          .isInstanceOf(PermanentFailureException.class)
+          .hasMessageContainingAll("--state-file " + source, "--state-file " + restored);
+    }
+    assertThat(directory.toFile().list()).hasSize(2);
+  }
+
   @Test
-  @ExpectedFailure(message = "the cluster that the pipe has received last")
-  void pipeReturnsToTheSourceAtAnotherAddress() throws IOException {
-    writeCursor(selectFile("a:1", createCluster(1)), 1, 90);
-    writeCursor(selectFile("b:1", createRestoredCluster(2, 1, 10)), 2, 200);
+  void pipeIgnoresADrillThatRanBesideItWithTheSameAddress() throws IOException {
+    Path production = selectFile("a:1", createCluster(1));
+    writeCursor(production, 1, 85);
+    Path drill = selectFile("a:1", createRestoredCluster(2, 1, 10));
+    writeCursor(production, 1, 90);
+    writeCursor(drill, 2, 200);
 
     assertThat(StateFile.readCursor(selectFile("a:1", createCluster(1))).getClusterId())
-        .as("the cluster that the pipe has received last")
-        .isEqualTo(2);
+        .isEqualTo(1);
   }
 
   private Path selectFile(String address, Metadata.Builder metadata) throws IOException {
