@@ -25,12 +25,10 @@ final class Retention {
   private static final long NO_TIME = Long.MAX_VALUE;
 
   /**
-   * A larger step of the stream's time is a downtime or a clock error, and only the error ends. A
-   * deletion cannot be undone, so the step counts toward ages only after STEP_DELAY_MILLIS.
+   * A larger step of the stream's time is a downtime or a clock error. A deletion cannot be undone,
+   * so no such step counts toward an age.
    */
   private static final long MAX_TRUSTED_STEP_MILLIS = Duration.ofHours(1).toMillis();
-
-  private static final long STEP_DELAY_MILLIS = Duration.ofDays(1).toMillis();
 
   private final Session session;
   private final Tables tables;
@@ -44,25 +42,47 @@ final class Retention {
 
   /** Call it before {@code newTime} replaces the stream's time in the status. */
   void recordTimeStep(long newTime) throws SQLException {
-    if (tables.getStatus().getValue(RESOLVED_TIME) instanceof Long oldTime
-        && newTime - oldTime > MAX_TRUSTED_STEP_MILLIS
-        && getAgeReferenceTime(newTime) == newTime) {
+    if (!(tables.getStatus().getValue(RESOLVED_TIME) instanceof Long oldTime)) {
+      return;
+    }
+    if (newTime - oldTime > MAX_TRUSTED_STEP_MILLIS) {
       tables
           .getRows()
-          .getOrCreateRow(Table.TIME_STEP, Tables.createId(0))
+          .getOrCreateRow(Table.TIME_STEP, Tables.createId(oldTime))
           .setNumber(TIME_BEFORE_STEP, oldTime)
           .setNumber(TIME_AFTER_STEP, newTime);
+      // A correction in the same batch must select it.
+      tables.getRows().flushTable(Table.TIME_STEP, (_, _) -> {});
+    } else if (newTime < oldTime) {
+      // A correction takes back the steps that it passes.
+      for (Row step : selectSteps()) {
+        if (step.getNumber(TIME_BEFORE_STEP) >= newTime) {
+          tables.getRows().deleteRow(step);
+        } else if (step.getNumber(TIME_AFTER_STEP) > newTime) {
+          step.setNumber(TIME_AFTER_STEP, newTime);
+        }
+      }
     }
   }
 
-  private long getAgeReferenceTime(long streamTime) throws SQLException {
-    for (Row step : tables.getRows().getRows(Table.TIME_STEP, 0)) {
-      if (streamTime < step.getNumber(TIME_AFTER_STEP) + STEP_DELAY_MILLIS
-          && streamTime >= step.getNumber(TIME_AFTER_STEP) - MAX_TRUSTED_STEP_MILLIS) {
-        return step.getNumber(TIME_BEFORE_STEP);
+  /** Returns the latest end time that has the retention's age, without the steps since then. */
+  private long computeMaxEndTime(long streamTime) throws SQLException {
+    long maxTime = streamTime - limits.duration().toMillis();
+    for (Row step : selectSteps()) {
+      if (maxTime < step.getNumber(TIME_AFTER_STEP)) {
+        maxTime -= step.getNumber(TIME_AFTER_STEP) - step.getNumber(TIME_BEFORE_STEP);
+      } else {
+        tables.getRows().deleteRow(step);
       }
     }
-    return streamTime;
+    return maxTime;
+  }
+
+  /** The latest comes first. */
+  private List<Row> selectSteps() throws SQLException {
+    return tables
+        .getRows()
+        .selectRows(Table.TIME_STEP, Sql.formatSql("ORDER BY %s DESC", TIME_BEFORE_STEP));
   }
 
   /** Returns false if nothing is left to delete. Age counts by the stream's time. */
@@ -73,7 +93,7 @@ final class Retention {
     if (isOverLimit) {
       maxTime = Long.MAX_VALUE;
     } else if (status.getValue(RESOLVED_TIME) instanceof Long resolvedTime) {
-      maxTime = getAgeReferenceTime(resolvedTime) - limits.duration().toMillis();
+      maxTime = computeMaxEndTime(resolvedTime);
     }
     List<Table> candidates = isOverLimit ? Table.findTablesWith(END_TIME) : List.of(Table.INSTANCE);
     long horizon = findHorizon(candidates, maxTime);

@@ -194,7 +194,7 @@ public enum Table {
   POSITION(List.of(SEQUENCE_NUMBER), List.of(EVENT_IDS)),
   /** The ancestors in the cursors of the cluster CLUSTER_ID. */
   ANCESTOR(List.of(CLUSTER_ID, SEQUENCE_NUMBER), List.of(ANCESTOR_CLUSTER_ID, CHECKPOINT)),
-  /** At most one row: the last step of the stream's time that the retention has delayed. */
+  /** The forward steps of the stream's time within the retention, which do not count toward it. */
   TIME_STEP(List.of(SEQUENCE_NUMBER), List.of(TIME_BEFORE_STEP, TIME_AFTER_STEP)),
   /** One row. CLUSTER_ID, TIMELINE_ID and CHECKPOINT are the cursor. */
   STATUS(

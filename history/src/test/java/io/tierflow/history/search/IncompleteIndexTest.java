@@ -30,7 +30,6 @@ class IncompleteIndexTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(message = "instances after the clock error")
   void clockErrorOfOverADayDeletesNoInstance() throws Exception {
     cluster.runCheckpoints(8);
     Database database = copyEvents("index");

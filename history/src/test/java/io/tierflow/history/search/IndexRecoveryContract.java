@@ -131,18 +131,19 @@ public abstract class IndexRecoveryContract extends IndexContract {
   }
 
   @Test
-  void stepOfTheClocksCountsTowardTheRetentionOnlyAfterADay() throws Exception {
+  void stepsOfTheClocksDoNotCountTowardTheRetention() throws Exception {
     FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
     cluster.runCheckpoints(8);
-    RetentionLimits limits = new RetentionLimits(Duration.ofDays(7), Long.MAX_VALUE);
+    RetentionLimits limits = new RetentionLimits(Duration.ofMinutes(210), Long.MAX_VALUE);
     copyEvents(cluster, limits, new Random(1));
     int instanceCount = listItems(Entity.PROCESS_INSTANCE).size();
 
-    for (int offsetHours : List.of(8 * 24, 0, 9 * 24, 9 * 24 + 23)) {
+    // The steps to 221, 501 and 502 are elapsed hours. Those to 0 and 220 are corrections.
+    for (int offsetHours : List.of(192, 0, 240, 220, 221, 500, 501, 502)) {
       writeResolvedTime(cluster, limits, Duration.ofHours(offsetHours));
       assertThat(listItems(Entity.PROCESS_INSTANCE)).hasSize(instanceCount);
     }
-    writeResolvedTime(cluster, limits, Duration.ofDays(10));
+    writeResolvedTime(cluster, limits, Duration.ofHours(503));
 
     assertThat(listItems(Entity.PROCESS_INSTANCE))
         .hasSizeLessThan(instanceCount)
