@@ -11,9 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.LeasedJob;
-import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A corrected completion condition must read each item's own result, as in the target. */
 class MigratedCompletionConditionTest extends EngineFixture {
@@ -25,9 +28,35 @@ class MigratedCompletionConditionTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the accepted item")
   void endsTheLoopForAnEarlierItem() {
     assertLoopEnds(List.of(true, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "5, 5000"})
+  void refusesForAResultThatWasNotKeptUntilItIsSetLocally(int featureLevel, int paddingLength) {
+    cluster.featureLevel = featureLevel;
+    long key = deployAndStart("{'items':[1,2,3]}", createModel("=misspelled > 0"));
+    List<LeasedJob> jobs = client.activateJobs("a").subList(0, 2);
+    String padding = "x".repeat(paddingLength);
+    jobs.forEach(job -> client.completeJob(job, "{'isAccepted':false,'text':'" + padding + "'}"));
+    long targetKey = repair.deployProcess(PROCESS, createModel("=isAccepted"));
+
+    repair.assertRejected(
+        key,
+        repair.createMigrateRequest(key, RepairClient.createPlan(targetKey)),
+        Response.Status.FAILED_PRECONDITION,
+        "'isAccepted'");
+    for (LeasedJob job : jobs) {
+      Request.Builder request = client.startRequestForKey(key);
+      request
+          .getSetVariablesBuilder()
+          .setElementInstanceKey(job.getElementInstanceKey())
+          .setLocal(true)
+          .setVariables(TestClient.toJson("{'isAccepted':false}"));
+      client.sendAndExpectOk(request);
+    }
+    repair.migrateInstance(key, targetKey);
   }
 
   private void assertLoopEnds(List<Boolean> results) {

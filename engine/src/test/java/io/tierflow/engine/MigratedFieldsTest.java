@@ -49,7 +49,7 @@ class MigratedFieldsTest {
               snapshot_key in_step_queue_page unapplied_result has_many_cold_variables
               volatile_variable_bytes volatile_idle_count repetition_run_key legacy_min_end_millis
               legacy_min_start_millis legacy_join_arrivals listener_variables records_all_completions
-              values_before_end_listeners
+              values_before_end_listeners has_displaced_tokens merged_result
               token_millis latest_completion_millis has_loop_token
               """),
           entry(

@@ -30,7 +30,6 @@ import io.tierflow.protocol.schema.MigrationPlan;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskView;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -433,7 +432,6 @@ class MigrationTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "a completion before the migration")
   void activityThatAnotherTokenHasPassedIsCompensatedOrRefused() {
     String model =
         connectItems(START, createNode("parallelGateway", "fork"), createTask("a"), createTask("b"))
@@ -447,6 +445,26 @@ class MigrationTest extends EngineFixture {
       client.completeJob("b", "{}");
       assertThat(client.activateJobs("refund")).as("a completion before the migration").hasSize(1);
     }
+  }
+
+  @Test
+  void activityBehindAJoinGetsAHandler() {
+    String model =
+        connectItems(
+                START,
+                createNode("parallelGateway", "fork"),
+                createTask("left"),
+                createNode("parallelGateway", "join"),
+                createTask("a"),
+                createTask("b"))
+            + connectItems("fork", createTask("right"), "join");
+    long key = deployAndStart("{}", model);
+    client.completeJob("left", "{}");
+
+    repair.migrateInstance(key, repair.deployProcess(PROCESS, model, createCompensationOfA()));
+    List.of("right", "a", "b").forEach(type -> client.completeJob(type, "{}"));
+
+    assertThat(client.activateJobs("refund")).hasSize(1);
   }
 
   private static String createCompensationOfA() {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** A migration that adds a handler must compensate each completion, or be refused. */
@@ -17,12 +18,33 @@ class UnrecordedCompensationTest extends EngineFixture {
   private final RepairClient repair = new RepairClient(client);
 
   @Test
-  @ExpectedFailure(message = "refunds of two completions")
   void completionBeforeAMoveBackIsCompensated() {
+    assertCompensatedOrRefused(key -> repair.modifyInstance(key, createMove("b", "a")));
+  }
+
+  @Test
+  void completionBeforeAMigrationBackIsCompensated() {
+    long targetKey =
+        repair.deployProcess("other", connectItems(START, createTask("a"), createTask("b")));
+    assertCompensatedOrRefused(key -> {
+      var plan = createPlan(targetKey);
+      plan.addMappingsBuilder().setSourceId("b").setTargetId("a");
+      client.sendAndExpectOk(repair.createMigrateRequest(key, plan));
+    });
+  }
+
+  @Test
+  @ExpectedFailure(message = "refunds of two completions")
+  void completionBeforeAMoveBelowLevel5IsCompensated() {
+    cluster.featureLevel = 4;
+    assertCompensatedOrRefused(key -> repair.modifyInstance(key, createMove("b", "a")));
+  }
+
+  private void assertCompensatedOrRefused(LongConsumer moveBack) {
     String tasks = connectItems(START, createTask("a"), createTask("b"));
     long key = deployAndStart("{}", tasks);
     client.completeJob("a", "{}");
-    repair.modifyInstance(key, createMove("b", "a"));
+    moveBack.accept(key);
     long targetKey =
         repair.deployProcess(
             PROCESS,

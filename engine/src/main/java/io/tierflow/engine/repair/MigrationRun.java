@@ -45,6 +45,8 @@ public final class MigrationRun {
     new ElementSearch(process)
         .prefetchRecords(elements, element -> readsNewVariables || Skips.hasResult(element));
     new UnrecordedCompletions().checkNewHandlers(process, elements, mapping);
+    // The target can order the activities in another way.
+    UnrecordedCompletions.markDisplacedTokens(execution, process);
     RepairBudget budget = new RepairBudget(execution.getTransaction());
     for (Element element : elements) {
       ElementMigration migration = new ElementMigration(execution, element, mapping, budget);

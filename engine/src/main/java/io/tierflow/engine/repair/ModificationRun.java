@@ -35,7 +35,11 @@ import java.util.stream.Stream;
 
 /** One modification of one process instance. It must run within {@link AtomicChange}. */
 public final class ModificationRun {
-  private record SelectedMove(Element source, ElementMove move) {}
+  private record SelectedMove(Element source, ElementMove move) {
+    boolean isRestart() {
+      return source.getNode().getId().equals(move.getTarget().getElementId());
+    }
+  }
 
   private final FlowContext execution;
   private final Element process;
@@ -58,6 +62,9 @@ public final class ModificationRun {
     recordOperation(Operation.newBuilder().addAllActivatedElementIds(elementIds));
     process.setState(ElementState.ACTIVE);
     activations.addStartedScope(process);
+    if (elementIds.size() > 1) {
+      UnrecordedCompletions.markDisplacedTokens(execution, process);
+    }
     for (String elementId : elementIds) {
       activations.activateElement(
           Activation.newBuilder().setElementId(elementId).build(), process, _ -> true);
@@ -97,6 +104,10 @@ public final class ModificationRun {
             .setBatchKey(batchKey)
             .addAllActivatedElementIds(listActivatedIds(modification, moves))
             .addAllTerminatedElementIds(terminatedIds));
+    if (modification.getActivationsCount() > 0
+        || !moves.stream().allMatch(SelectedMove::isRestart)) {
+      UnrecordedCompletions.markDisplacedTokens(execution, process);
+    }
     consumeDeadlockedTokens(joinScopes);
     for (Activation activation : modification.getActivationsList()) {
       activateAtGivenAncestor(activation);

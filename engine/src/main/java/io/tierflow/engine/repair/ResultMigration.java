@@ -14,6 +14,8 @@ import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.execution.flow.Interpreter;
 import io.tierflow.engine.execution.flow.ListenerVariables;
 import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.schema.EarlierValue;
+import io.tierflow.engine.schema.MergedResult;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
 import io.tierflow.engine.state.instance.VariableScope;
@@ -27,10 +29,7 @@ import org.jspecify.annotations.Nullable;
  * mappings and loop have decided which variables are local.
  */
 record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget) {
-  /**
-   * Gives an instance of a loop the local variables from which the target's output element reads. A
-   * completion condition stores nothing, and reads the variables of the time of its evaluation.
-   */
+  /** Gives an instance of a loop the local variables that the target's loop reads. */
   void migrateLoopVariables() throws Rejection {
     LoopDefinition before = findLoop(sourceNode);
     if (before == null) {
@@ -41,6 +40,7 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
     if (!Objects.equals(before.outputElementVariable(), outputName)) {
       removeOutputVariable(before);
     }
+    migrateConditionVariables(before, after);
     Expression outputElement = after.outputElement();
     if (outputElement == null) {
       return;
@@ -55,6 +55,51 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
         element.getVariables().setLocal(name, JsonDocuments.encodeNull());
       }
     }
+  }
+
+  /**
+   * The variables of a sub-process are read when the condition is evaluated, also in the target.
+   */
+  private void migrateConditionVariables(LoopDefinition before, LoopDefinition after)
+      throws Rejection {
+    Expression condition = after.completionCondition();
+    if (condition == null
+        || sourceNode instanceof FlowContainer
+        || !Skips.hasResult(element)
+        || awaitsMappings()
+        || !Interpreter.isInParallelLoop(element)) {
+      return;
+    }
+    MergedResult result = element.getDetails().getMergedResult();
+    boolean isResultKnown = element.getDetails().hasMergedResult() && !result.getIsTruncated();
+    for (String name : condition.getVariableNames()) {
+      if (!after.readsResult(name)
+          || before.readsResult(name)
+          || element.getVariables().definesVariable(name)) {
+        continue;
+      }
+      if (!isResultKnown && isDefinedOutside(name) && mayShareResults()) {
+        throw createInvalidState(
+            "the target's completion condition reads the variable '%s', of which %s has not kept its own value. Set it locally there"
+                .formatted(name, element));
+      }
+      for (EarlierValue value : result.getVariablesList()) {
+        if (value.getName().equals(name)) {
+          byte[] json = value.getValue().toByteArray();
+          budget.chargeVariables(List.of(new JsonVariable(name, json)));
+          element.getVariables().setLocal(name, json);
+        }
+      }
+    }
+  }
+
+  /** Returns whether another item can have merged a result after this one. */
+  private boolean mayShareResults() {
+    Element body = element.getParent();
+    return Interpreter.isInParallelLoop(body.getParent())
+        || body.getDetails().getLoop().getCompletedCount() > 0
+        || body.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream()
+            .anyMatch(item -> !item.equals(element) && Skips.hasResult(item));
   }
 
   /** Merges the result that awaits output mappings which the target lacks. */

@@ -16,6 +16,7 @@ import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.timer.TimerEntries;
+import io.tierflow.engine.schema.MergedResult;
 import io.tierflow.engine.schema.ResultNames;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.instance.Element;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * StepQueue}. A step is determined by the element's state alone, so a stale entry has no effect.
  */
 public final class Interpreter {
+  private static final int MAX_MERGED_RESULT_BYTES = 4 << 10;
+
   /** Stops a model that multiplies its tokens without end. */
   private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
 
@@ -158,6 +161,29 @@ public final class Interpreter {
       if (body.getLoop().readsResult(variable.name())) {
         element.getVariables().setLocal(variable.name(), variable.value());
       }
+    }
+    if (body.getLoop().completionCondition() != null
+        && element.getInstance().getState().getTransaction().getFeatureLevel() >= 5) {
+      recordMergedResult(element.editDetails().getMergedResultBuilder(), variables);
+    }
+  }
+
+  /** It is stored only if the item then waits, as with an incident of the completion condition. */
+  private static void recordMergedResult(
+      MergedResult.Builder result, List<JsonVariable> variables) {
+    long byteCount = result.build().getSerializedSize();
+    for (JsonVariable variable : variables) {
+      byteCount += variable.name().length() + variable.value().length;
+    }
+    if (result.getIsTruncated() || byteCount > MAX_MERGED_RESULT_BYTES) {
+      result.clearVariables().setIsTruncated(true);
+      return;
+    }
+    for (JsonVariable variable : variables) {
+      result
+          .addVariablesBuilder()
+          .setName(variable.name())
+          .setValue(ByteString.copyFrom(variable.value()));
     }
   }
 
