@@ -7,27 +7,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.Wildcards;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.BatchChange;
+import io.tierflow.protocol.schema.BatchView;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.runtime.testing.ExpectedFailure;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batch must apply a pattern to the text that a search has: that of the variable's event. */
 class BatchPatternTest extends EngineFixture {
-  @Test
-  void selectsLikeASearchByTheEndOfAShortValue() {
-    assertBatchSelectsLikeSearch(8_000);
-  }
-
-  @Test
-  @ExpectedFailure(message = "cancellation by the batch")
-  void selectsLikeASearchByTheEndOfALongValue() {
-    assertBatchSelectsLikeSearch(9_000);
-  }
-
-  private void assertBatchSelectsLikeSearch(int prefixLength) {
+  @ParameterizedTest
+  @CsvSource({
+    "8000, *suffix*, 1, 0",
+    "9000, *suffix*, 0, 1",
+    "9000, *a, 0, 1",
+    "9000, *aa*, 1, 0",
+    "9000, *other*, 0, 0"
+  })
+  void changesOnlyWhatASearchAndTheWholeValueSelect(
+      int prefixLength, String pattern, int completedCount, int failedCount) {
     cluster.historyLevel = Level.VARIABLES;
     EventReplay replay = new EventReplay(cluster);
     long key =
@@ -36,7 +36,7 @@ class BatchPatternTest extends EngineFixture {
             connectItems(START, createTask("work")));
     boolean isFoundBySearch =
         replay.readEvents().stream()
-            .anyMatch(event -> event.getVariable().getValue().contains("suffix"));
+            .anyMatch(event -> new Wildcards(pattern).test(event.getVariable().getValue()));
     Request.Builder request = client.startRequest(Batches.HOME_SLOT);
     BatchChange.Creation.Builder creation = request.getChangeBatchBuilder().getCreateBuilder();
     creation
@@ -51,11 +51,18 @@ class BatchPatternTest extends EngineFixture {
         .setField(FilterCondition.Field.VARIABLE)
         .setVariableName("text")
         .setOperator(FilterCondition.Operator.LIKE)
-        .addValues("*suffix*");
+        .addValues(pattern);
 
-    client.sendAndExpectOk(request);
+    long batchKey = client.sendAndExpectOk(request).getBatchAnswer().getBatches(0).getBatchKey();
     cluster.runFor(30_000);
 
-    assertThat(!client.isRunning(key)).as("cancellation by the batch").isEqualTo(isFoundBySearch);
+    Request.Builder query = client.startRequest(Batches.HOME_SLOT);
+    query.getQueryBatchBuilder().setGetBatch(batchKey);
+    BatchView batch = client.sendAndExpectOk(query).getBatchAnswer().getBatches(0);
+    assertThat(batch.getCompletedCount()).isEqualTo(completedCount);
+    assertThat(batch.getFailedCount()).isEqualTo(failedCount);
+    assertThat(!client.isRunning(key))
+        .as("cancellation by the batch")
+        .isEqualTo(isFoundBySearch && failedCount == 0);
   }
 }

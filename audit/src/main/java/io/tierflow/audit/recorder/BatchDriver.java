@@ -71,11 +71,7 @@ final class BatchDriver {
   private Event createBatch(Step type) {
     Event.Builder template = Event.newBuilder().setKind(Kind.CREATE_BATCH).setStep(type);
     Map<String, ?> filter =
-        Map.of(
-            "processDefinitionId",
-            "batch-" + session.runId,
-            "variables",
-            List.of(Map.of("name", "caseId", "value", String.valueOf(caseId))));
+        Map.of("processDefinitionId", "batch-" + session.runId, "businessId", "case-" + caseId);
     return switch (type) {
       case BATCH_MODIFY ->
           executeCommand(
@@ -131,6 +127,8 @@ final class BatchDriver {
         Map.of(
             "processDefinitionId",
             "batch-" + session.runId,
+            "businessId",
+            "case-" + caseId,
             "variables",
             Map.of("caseId", caseId, "visitCount", 0));
     long instanceKey =

@@ -78,6 +78,10 @@ public final class BatchCommands {
   }
 
   private StoredBatch createBatch(BatchChange.Creation request) throws Rejection {
+    if (request.getMissingInstanceKey() != 0) {
+      throw Rejection.createNotFound(
+          "resolve the incidents of", "process instance", request.getMissingInstanceKey());
+    }
     BatchChange.Creation.Builder creation = request.toBuilder();
     BatchDefinition definition = request.getDefinition();
     BatchView.Builder view =

@@ -6,6 +6,7 @@ import io.tierflow.bpmn.model.Listener;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.definition.Definition;
+import io.tierflow.engine.event.EventDescriptions;
 import io.tierflow.engine.event.EventRecorder;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.repair.ElementSearch;
@@ -16,11 +17,13 @@ import io.tierflow.engine.state.instance.HeldRecords;
 import io.tierflow.protocol.CanonicalJson;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.Wildcards;
+import io.tierflow.protocol.event.Variable;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.FilterCondition.Field;
 import io.tierflow.protocol.schema.FilterCondition.Operator;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceFilter;
+import io.tierflow.protocol.schema.Response;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,6 +63,26 @@ final class InstanceMatcher {
         case NOT_IN -> values.stream().allMatch(valueTest);
         default -> values.stream().anyMatch(valueTest);
       };
+    }
+  }
+
+  /** One evaluation of the filter. A search applies a pattern only to a long value's beginning. */
+  private static final class Evaluation {
+    final boolean truncatesValues;
+    boolean hasPatternOnLongValue;
+
+    Evaluation(boolean truncatesValues) {
+      this.truncatesValues = truncatesValues;
+    }
+
+    String decodeValue(byte[] json, boolean hasPattern) {
+      Variable.Builder recorded = hasPattern ? EventDescriptions.describeValue(json) : null;
+      hasPatternOnLongValue |= recorded != null && recorded.getIsTruncated();
+      String text =
+          recorded != null && (truncatesValues || !recorded.getIsTruncated())
+              ? recorded.getValue()
+              : JsonScanner.decodeCompactly(json, 0, json.length);
+      return text.contains("\\") ? CanonicalJson.respellText(text) : text;
     }
   }
 
@@ -108,11 +131,24 @@ final class InstanceMatcher {
   }
 
   /**
-   * Throws if the instance has too many elements to decide.
+   * Throws if the instance has too many elements to decide, or if a search would decide otherwise.
    *
    * @param incidentOwner if set, the only element that can satisfy the conditions on an element
    */
   boolean matchesInstance(Element process, @Nullable Element incidentOwner) throws Rejection {
+    Evaluation whole = new Evaluation(false);
+    boolean isMatch = evaluateFilter(process, incidentOwner, whole);
+    if (whole.hasPatternOnLongValue
+        && evaluateFilter(process, incidentOwner, new Evaluation(true)) != isMatch) {
+      throw new Rejection(
+          Response.Status.FAILED_PRECONDITION,
+          "$like has another result for a variable than for its first 8 KiB, which a search tests. Select the instance by its key");
+    }
+    return isMatch;
+  }
+
+  private boolean evaluateFilter(
+      Element process, @Nullable Element incidentOwner, Evaluation evaluation) throws Rejection {
     if (!mayMatchInstance(process)
         || (incidentOwner != null && !satisfiesAll(elementConditions, incidentOwner))) {
       return false;
@@ -123,12 +159,12 @@ final class InstanceMatcher {
         || !conditionsByVariableName.isEmpty()) {
       List<Element> elements = new ElementSearch(process).listLiveElements();
       if ((searchesElement && elements.stream().noneMatch(this::matchesElement))
-          || !matchesState(process, elements)) {
+          || !matchesState(process, elements, evaluation)) {
         return false;
       }
     }
     for (InstanceMatcher alternative : alternatives) {
-      if (alternative.matchesInstance(process, incidentOwner)) {
+      if (alternative.evaluateFilter(process, incidentOwner, evaluation)) {
         return true;
       }
     }
@@ -163,13 +199,15 @@ final class InstanceMatcher {
     return child != null && isListener(child) && child.hasIncident();
   }
 
-  private boolean matchesState(Element process, List<Element> elements) {
+  private boolean matchesState(Element process, List<Element> elements, Evaluation evaluation) {
     List<String> hasIncident = listValue(elements.stream().anyMatch(Element::hasIncident));
     return holdAll(hasIncidentConditions, process, hasIncident)
         && conditionsByVariableName.entrySet().stream()
             .allMatch(entry ->
                 matchesVariable(
-                    entry.getValue(), process, listVariableValues(entry.getKey(), elements)));
+                    entry.getValue(),
+                    process,
+                    listVariableValues(entry.getKey(), entry.getValue(), elements, evaluation)));
   }
 
   /** NOT_IN needs a variable. The gateway refuses it wherever a search would not need one. */
@@ -216,13 +254,16 @@ final class InstanceMatcher {
     };
   }
 
-  private static List<String> listVariableValues(String name, List<Element> elements) {
+  private static List<String> listVariableValues(
+      String name, List<Condition> conditions, List<Element> elements, Evaluation evaluation) {
+    boolean hasPattern =
+        conditions.stream()
+            .anyMatch(condition -> condition.source().getOperator() == Operator.LIKE);
     return elements.stream()
         .filter(scope -> EventRecorder.isRecordedVariable(scope, name))
         .map(scope -> scope.getVariables().findLocal(name))
         .filter(Objects::nonNull)
-        .map(json -> JsonScanner.decodeCompactly(json, 0, json.length))
-        .map(json -> json.contains("\\") ? CanonicalJson.respellText(json) : json)
+        .map(json -> evaluation.decodeValue(json, hasPattern))
         .toList();
   }
 

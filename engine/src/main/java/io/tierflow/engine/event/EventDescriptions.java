@@ -37,7 +37,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Describes entities as events. Every text has a limit, so that an event stays below 1 MiB. */
-final class EventDescriptions {
+public final class EventDescriptions {
   private static final int MAX_TEXT_LENGTH = 10_000;
   private static final int MAX_COLLECTION_BYTES = 64 << 10;
   private static final int MAX_VALUE_BYTES = 8_192;
@@ -202,6 +202,11 @@ final class EventDescriptions {
 
   /** Drops the whitespace between tokens, so that the size limit keeps more of the value. */
   static Variable.Builder describeVariable(Element scope, String name, byte[] json) {
+    return describeValue(json).setScopeKey(scope.getKey()).setName(name);
+  }
+
+  /** Returns the part of a variable's value that its events have, and so a search. */
+  public static Variable.Builder describeValue(byte[] json) {
     byte[] compact = JsonScanner.decodeCompactly(json, 0, json.length).getBytes(UTF_8);
     int length = Math.min(compact.length, MAX_VALUE_BYTES);
     // A continuation byte must not begin the omitted part.
@@ -209,8 +214,6 @@ final class EventDescriptions {
       length--;
     }
     return Variable.newBuilder()
-        .setScopeKey(scope.getKey())
-        .setName(name)
         .setValue(new String(compact, 0, length, UTF_8))
         .setIsTruncated(length < compact.length);
   }

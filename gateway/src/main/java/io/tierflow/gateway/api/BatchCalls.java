@@ -5,6 +5,7 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.validation.BatchFilterLevels;
 import io.tierflow.gateway.validation.BatchRequests;
+import io.tierflow.gateway.validation.Commands;
 import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.FeatureLevels;
@@ -16,12 +17,23 @@ import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.BatchItem;
 import io.tierflow.protocol.schema.BatchQuery;
 import io.tierflow.protocol.schema.BatchView;
+import io.tierflow.protocol.schema.FilterCondition;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotAssignment;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The operations on batches that take several requests. One object serves one client's call. */
 public final class BatchCalls {
@@ -34,13 +46,25 @@ public final class BatchCalls {
   private final Sender sender;
   private final Consumer<CallResult> callback;
   private final IntSupplier featureLevel;
+  private final Supplier<Metadata> metadata;
+
+  /** The slots for which the creation has a key bound. */
+  private final BitSet boundSlots = new BitSet();
+
+  private int pendingBoundCount;
+  private boolean hasFailed;
 
   /** For a cluster at the highest feature level. */
   public BatchCalls(Sender sender, Consumer<CallResult> callback) {
-    this(sender, callback, FeatureLevels.SUPPORTED::getMax);
+    this(sender, callback, FeatureLevels.SUPPORTED::getMax, Metadata::getDefaultInstance);
   }
 
-  private BatchCalls(Sender sender, Consumer<CallResult> callback, IntSupplier featureLevel) {
+  BatchCalls(
+      Sender sender,
+      Consumer<CallResult> callback,
+      IntSupplier featureLevel,
+      Supplier<Metadata> metadata) {
+    this.metadata = metadata;
     this.featureLevel = featureLevel;
     this.sender = sender;
     this.callback = callback;
@@ -63,7 +87,8 @@ public final class BatchCalls {
               onResult);
         },
         callback,
-        api::getFeatureLevel);
+        api::getFeatureLevel,
+        api::getMetadata);
   }
 
   /** With the key 0, the response has all batches. */
@@ -80,7 +105,7 @@ public final class BatchCalls {
    */
   public void createBatch(BatchDefinition definition) {
     BatchRequests.checkDefinition(definition);
-    collectBounds(BatchChange.Creation.newBuilder().setDefinition(definition), new BitSet());
+    collectBounds(BatchChange.Creation.newBuilder().setDefinition(definition));
   }
 
   /** The response has the batch, and a page of its items. */
@@ -101,12 +126,27 @@ public final class BatchCalls {
         });
   }
 
-  private void collectBounds(BatchChange.Creation.Builder creation, BitSet boundSlots) {
-    int slot = boundSlots.nextClearBit(0);
-    if (slot == Slots.COUNT) {
-      sendCreation(creation);
+  /** Asks all partitions at once. The slot map may be outdated, so it repeats for what is left. */
+  private void collectBounds(BatchChange.Creation.Builder creation) {
+    int firstSlot = boundSlots.nextClearBit(0);
+    if (firstSlot == Slots.COUNT) {
+      checkCreation(creation);
       return;
     }
+    Map<Integer, Integer> slotByPartition = new TreeMap<>();
+    for (SlotAssignment assignment : metadata.get().getSlotMapList()) {
+      int slot = boundSlots.nextClearBit(assignment.getSlots().getStart());
+      if (slot < assignment.getSlots().getEnd()) {
+        slotByPartition.putIfAbsent(assignment.getPartitionId(), slot);
+      }
+    }
+    Collection<Integer> slots =
+        slotByPartition.isEmpty() ? List.of(firstSlot) : slotByPartition.values();
+    pendingBoundCount = slots.size();
+    slots.forEach(slot -> requestBound(creation, slot));
+  }
+
+  private void requestBound(BatchChange.Creation.Builder creation, int slot) {
     sendQuery(
         Request.newBuilder()
             .setSlot(slot)
@@ -125,7 +165,9 @@ public final class BatchCalls {
               .addBoundsBuilder()
               .addAllSlots(Slots.listRanges(newSlots))
               .setCounter(answer.getKeyBound().getCounter());
-          collectBounds(creation, boundSlots);
+          if (--pendingBoundCount == 0) {
+            collectBounds(creation);
+          }
         });
   }
 
@@ -133,10 +175,11 @@ public final class BatchCalls {
    * Every partition has answered with its feature level by now. Before that, a node that has not
    * joined or is behind knows only a lower one.
    */
-  private void sendCreation(BatchChange.Creation.Builder creation) {
+  private void checkCreation(BatchChange.Creation.Builder creation) {
     int level = featureLevel.getAsInt();
     try {
-      BatchFilterLevels.checkFilter(creation.getDefinition(), level);
+      BatchFilterLevels.checkFilter(
+          creation.getDefinition(), level, level < 5 ? listProcessIds()::contains : _ -> false);
     } catch (InvalidRequestException e) {
       callback.accept(
           CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
@@ -145,6 +188,42 @@ public final class BatchCalls {
     if (level < 5) {
       creation.getDefinitionBuilder().clearIncludesCalledInstances();
     }
+    if (creation.getDefinition().getIncludesCalledInstances()) {
+      checkInstance(creation);
+    } else {
+      sendCreation(creation);
+    }
+  }
+
+  private Set<String> listProcessIds() {
+    return metadata.get().getDeploymentsList().stream()
+        .flatMap(deployment -> deployment.getResourcesList().stream())
+        .flatMap(resource -> resource.getProcessesList().stream())
+        .map(ProcessDefinition::getProcessId)
+        .collect(Collectors.toSet());
+  }
+
+  /** The engine refuses for a missing instance, since only it knows whether this is a repeat. */
+  private void checkInstance(BatchChange.Creation.Builder creation) {
+    long instanceKey =
+        Long.parseLong(
+            Batches.findRequiredValues(
+                    creation.getDefinition().getFilter(), FilterCondition.Field.INSTANCE_KEY)
+                .getFirst());
+    sender.sendRequest(
+        Commands.getInstance(instanceKey),
+        result -> {
+          if (result.outcome() == Outcome.NOT_FOUND) {
+            sendCreation(creation.setMissingInstanceKey(instanceKey));
+          } else if (result.isOk()) {
+            sendCreation(creation);
+          } else {
+            failCall(result);
+          }
+        });
+  }
+
+  private void sendCreation(BatchChange.Creation.Builder creation) {
     sender.sendRequest(
         Requests.addressToSlot(
             Request.newBuilder().setChangeBatch(BatchChange.newBuilder().setCreate(creation))),
@@ -179,14 +258,22 @@ public final class BatchCalls {
         result -> {
           if (result.isOk()) {
             onAnswer.accept(result.response().getBatchAnswer());
-          } else if (result.outcome() == Outcome.UNKNOWN) {
-            callback.accept(
-                CallResult.createFailure(
-                    Outcome.UNAVAILABLE,
-                    "A leader did not answer in time. The request was not applied; retry later"));
           } else {
-            callback.accept(result);
+            failCall(result);
           }
         });
+  }
+
+  /** {@code result} is that of a query, of which several can fail. */
+  private void failCall(CallResult result) {
+    if (!hasFailed) {
+      hasFailed = true;
+      callback.accept(
+          result.outcome() == Outcome.UNKNOWN
+              ? CallResult.createFailure(
+                  Outcome.UNAVAILABLE,
+                  "A leader did not answer in time. The request was not applied; retry later")
+              : result);
+    }
   }
 }

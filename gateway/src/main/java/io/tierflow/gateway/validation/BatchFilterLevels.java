@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.FilterCondition.Operator;
 import io.tierflow.protocol.schema.InstanceFilter;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -14,43 +15,41 @@ import java.util.stream.Stream;
 public final class BatchFilterLevels {
   private BatchFilterLevels() {}
 
-  public static void checkFilter(BatchDefinition definition, int featureLevel) {
+  /** {@code isProcessId} tells whether a deployed process has an id. */
+  public static void checkFilter(
+      BatchDefinition definition, int featureLevel, Predicate<String> isProcessId) {
     if (featureLevel < 5) {
-      checkConditions(definition.getFilter(), definition.hasResolveWithRetries());
+      checkConditions(definition.getFilter(), definition.hasResolveWithRetries(), isProcessId);
     }
   }
 
   /** With {@code hasIncidentItems}, only an incident's element is tested. */
-  private static void checkConditions(InstanceFilter filter, boolean hasIncidentItems) {
+  private static void checkConditions(
+      InstanceFilter filter, boolean hasIncidentItems, Predicate<String> isProcessId) {
     List<FilterCondition> conditions =
         Stream.concat(filter.getConditionsList().stream(), filter.getVariablesList().stream())
             .toList();
-    boolean requiresIncident =
-        hasIncidentItems || conditions.stream().anyMatch(BatchFilterLevels::requiresIncident);
+    boolean excludesProcess =
+        hasIncidentItems
+            || conditions.stream()
+                .anyMatch(condition ->
+                    condition.getField() == FilterCondition.Field.ELEMENT_ID
+                        && condition.getOperator() == Operator.IN
+                        && condition.getValuesList().stream().noneMatch(isProcessId));
     for (FilterCondition condition : conditions) {
-      List<Operator> operators =
+      boolean allowsAbsence =
           conditions.stream()
-              .filter(other ->
-                  other.getField() == condition.getField()
-                      && other.getVariableName().equals(condition.getVariableName()))
-              .map(FilterCondition::getOperator)
-              .toList();
-      String alternative = findAlternative(condition, operators, requiresIncident);
+              .noneMatch(other ->
+                  other.getField() == condition.getField() && requiresValue(other.getOperator()));
+      String alternative = findAlternative(condition, allowsAbsence, excludesProcess);
       Checks.requireCondition(
           alternative.isEmpty(),
           "The filter's condition on %s needs feature level 5. Run 'tierflow upgrade finalize', or %s"
               .formatted(condition.getField(), alternative));
     }
-    filter.getAlternativesList().forEach(other -> checkConditions(other, hasIncidentItems));
-  }
-
-  private static boolean requiresIncident(FilterCondition condition) {
-    return switch (condition.getField()) {
-      case ERROR_TYPE, ERROR_MESSAGE -> requiresValue(condition.getOperator());
-      case ELEMENT_HAS_INCIDENT ->
-          condition.getOperator() == Operator.IN && !condition.getValuesList().contains("false");
-      default -> false;
-    };
+    filter
+        .getAlternativesList()
+        .forEach(other -> checkConditions(other, hasIncidentItems, isProcessId));
   }
 
   private static boolean requiresValue(Operator operator) {
@@ -60,29 +59,28 @@ public final class BatchFilterLevels {
   /**
    * Returns how to replace {@code condition}, or "" if it has the same meaning in version 0.4.0.
    *
-   * @param operators those of all conditions on the same field or variable
+   * @param allowsAbsence whether no condition on the same field requires a value
+   * @param excludesProcess whether neither a process nor its listener can be the filter's element
    */
   private static String findAlternative(
-      FilterCondition condition, List<Operator> operators, boolean requiresIncident) {
-    boolean allowsAbsence = operators.stream().noneMatch(BatchFilterLevels::requiresValue);
+      FilterCondition condition, boolean allowsAbsence, boolean excludesProcess) {
+    // Version 0.4.0 takes a listener of the process for an element, and omits its own incident.
+    String elementAlternative =
+        excludesProcess ? "" : "give elementId a value or $in, without the id of a process";
     return switch (condition.getField()) {
-      // Version 0.4.0 accepts any one element without an incident.
+      case ELEMENT_ID -> elementAlternative;
+      // It accepts any one element without an incident.
       case ERROR_TYPE, ERROR_MESSAGE ->
-          condition.getOperator() == Operator.IS_ABSENT ? "use hasIncident false" : "";
+          condition.getOperator() == Operator.IS_ABSENT
+              ? "use hasIncident false"
+              : elementAlternative;
       // It tests an element apart from its listener's incident.
-      case ELEMENT_HAS_INCIDENT -> requiresIncident(condition) ? "" : "use hasIncident false";
-      // It takes a listener of the process for an element.
-      case ELEMENT_ID ->
-          requiresIncident || operators.contains(Operator.IN)
-              ? ""
-              : "give elementId a value or $in";
-      // It lets each operator match the variable of another scope.
-      case VARIABLE ->
-          operators.stream().filter(operator -> operator != Operator.IS_PRESENT).count() > 1
-              ? "use one operator besides $exists"
-              : "";
-      // It does not find the key of every instance.
-      case CORRELATION_KEY -> allowsAbsence ? "require a value with $exists true" : "";
+      case ELEMENT_HAS_INCIDENT ->
+          condition.getOperator() == Operator.IN && !condition.getValuesList().contains("false")
+              ? elementAlternative
+              : "use hasIncident false";
+      // It also reads listeners' variables and running loops' outputs, and lacks some main keys.
+      case VARIABLE, CORRELATION_KEY -> "search for the instances, and list their keys";
       // Its negation omits an absent value.
       case PARENT_INSTANCE_KEY,
           PARENT_ELEMENT_INSTANCE_KEY,

@@ -96,19 +96,36 @@ class BatchSelectionTest {
         "{'businessId':{'$neq':'a'}} | true",
         "{'correlationKey':{'$exists':false}} | true",
         "{'variables':[{'name':'a','value':{'$like':'1*','$neq':'1'}}]} | true",
+        "{'variables':[{'name':'a','value':'1'}]} | true",
+        "{'correlationKey':'a'} | true",
+        "{'elementId':{'$in':['a','process']}} | true",
+        "{'elementId':{'$neq':'a'},'hasElementInstanceIncident':true} | true",
+        "{'errorMessage':{'$like':'a*'}} | true",
         "{'elementId':'a','elementInstanceState':'ACTIVE','hasIncident':false} | false",
-        "{'elementId':{'$neq':'a'},'hasElementInstanceIncident':true} | false",
-        "{'businessId':{'$neq':'a','$exists':true},'errorMessage':{'$like':'a*'}} | false",
-        "{'variables':[{'name':'a','value':{'$exists':true,'$neq':'1'}}]} | false"
+        "{'elementId':'a','hasElementInstanceIncident':true,'errorType':'b'} | false",
+        "{'businessId':{'$neq':'a','$exists':true},'processDefinitionId':'process'} | false"
       },
       quoteCharacter = '`')
   void levelFourRefusesWhatAnOldLeaderAppliesDifferently(String filter, boolean isRefused) {
     BatchDefinition definition =
         BatchDefinition.newBuilder().setCancel(true).setFilter(parseFilter(filter)).build();
 
-    BatchFilterLevels.checkFilter(definition, 5);
-    Throwable refusal = catchThrowable(() -> BatchFilterLevels.checkFilter(definition, 4));
+    BatchFilterLevels.checkFilter(definition, 5, "process"::equals);
+    Throwable refusal =
+        catchThrowable(() -> BatchFilterLevels.checkFilter(definition, 4, "process"::equals));
     assertThat(refusal instanceof InvalidRequestException).isEqualTo(isRefused);
+  }
+
+  @Test
+  void levelFourResolvesIncidentsByTheirError() {
+    BatchDefinition definition =
+        BatchDefinition.newBuilder()
+            .setResolveWithRetries(1)
+            .setFilter(parseFilter("{'errorMessage':{'$like':'a*'}}"))
+            .build();
+
+    assertThat(catchThrowable(() -> BatchFilterLevels.checkFilter(definition, 4, _ -> true)))
+        .isNull();
   }
 
   /** The Java client sends these bytes for an empty {@code in(...)}, and also for an unset one. */

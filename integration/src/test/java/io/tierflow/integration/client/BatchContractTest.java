@@ -11,7 +11,6 @@ import io.camunda.client.api.search.enums.BatchOperationType;
 import io.camunda.client.api.search.response.BatchOperation;
 import io.camunda.client.api.search.response.BatchOperationItems.BatchOperationItem;
 import io.tierflow.integration.support.ClusterTest;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.OffsetDateTime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -140,7 +139,6 @@ class BatchContractTest extends ClusterTest {
   }
 
   @Test
-  @ExpectedFailure(message = "resolution of an unknown instance")
   void refusesTheResolutionOfAnUnknownInstance() {
     assertThat(sendRest("POST", "/process-instances/12345/incident-resolution", "{}").statusCode())
         .as("resolution of an unknown instance")
