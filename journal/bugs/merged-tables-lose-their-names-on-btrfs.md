@@ -7,8 +7,9 @@
 **Cause.** RocksDB renames the outputs of a merge and asks for a sync of the directory "for a new file", which it skips on btrfs. The manifest was synced, and the renames were not.
 
 **Fix.** The compaction service's callback `on_installation` runs between the renames and the manifest's write, and syncs the directory. A sync after `compactFiles` would have left a window.
-The import of a snapshot links its tables in the same way, so the directory is now synced after it too. RocksDB has no callback there: on btrfs, a power loss between that manifest write and the sync can still damage the disk of the node that receives the snapshot. That was only read, and the sender has the data.
+The import of a snapshot links its tables in the same way, so the directory is now synced after it too. RocksDB has no callback there, so a power loss between that manifest write and the sync can leave a staging store without its tables.
+A start drops every staging store, and a test with deleted tables showed that it does so without them too. Only the read-only check of a node with a group's only replica opened them, and refused to start. It now omits them.
 
 **Cost.** One sync of a directory per merge and per snapshot.
 
-**Test.** `CompactionJobTest.renamedAndImportedTablesAreSynced`.
+**Test.** `CompactionJobTest.renamedAndImportedTablesAreSynced`, `StoreTransferTest.restartIgnoresAnImportWhoseTablesAreMissing`.

@@ -29,12 +29,15 @@ import org.slf4j.LoggerFactory;
  * One compaction. {@link TableMerger} writes the outputs and RocksDB installs them. RocksDB writes
  * them itself in every unusual case, so it alone reports damage and a full disk.
  *
+ * @param maxOutputBytes fails the merge. The outputs exceed the inputs if the merge separates equal
+ *     values that had shared a compressed block.
  * @param isStoreClosed ends the merge, since closing a store waits for it
  */
 record CompactionJob(
     RocksDatabase database,
     ColumnFamilyHandle handle,
     Compaction compaction,
+    long maxOutputBytes,
     BooleanSupplier isStoreClosed) {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionJob.class);
   private static final String OUTPUT_PREFIX = "merge-";
@@ -56,6 +59,7 @@ record CompactionJob(
       throws RocksDBException {
     Set<String> names =
         compaction.inputs().stream().map(TableFile::name).collect(Collectors.toSet());
+    AtomicLong outputBytes = new AtomicLong();
     try (TableMerger merger =
             new TableMerger(
                 compaction.outputLevel() == SortedRun.LAST_LEVEL,
@@ -63,7 +67,7 @@ record CompactionJob(
                 compaction.maxFileBytes(),
                 () -> allocateOutputName(database.directory()),
                 this::admitBytes,
-                database.mergeOutputBytes()::addAndGet);
+                byteCount -> countOutput(outputBytes, byteCount));
         CompactionOptions options = new CompactionOptions()) {
       options
           .setCompression(
@@ -110,9 +114,29 @@ record CompactionJob(
     }
     try {
       return merger.mergeRuns(runs);
+    } catch (OutputLimitException e) {
+      throw e;
     } catch (IOException | UncheckedIOException e) {
       LOG.debug("RocksDB merges {}: {}", names, e.getMessage());
       return null;
+    }
+  }
+
+  private void countOutput(AtomicLong outputBytes, long byteCount) {
+    database.mergeOutputBytes().addAndGet(byteCount);
+    if (outputBytes.addAndGet(byteCount) > maxOutputBytes) {
+      throw new OutputLimitException(maxOutputBytes);
+    }
+  }
+
+  /** Unlike other failures, it does not pass the merge to RocksDB, which would write as much. */
+  private static final class OutputLimitException extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    OutputLimitException(long maxOutputBytes) {
+      super(
+          new IOException(
+              "The outputs exceed the " + maxOutputBytes + " bytes that are free for them"));
     }
   }
 

@@ -248,8 +248,10 @@ final class CompactionScheduler implements AutoCloseable {
     }
     runningCount++;
     backlogCount += isBacklog ? 1 : 0;
+    // A step that takes the whole budget may add the overhead of some files.
+    long maxOutputBytes = budget.maxBytes() + abortBelowBytes;
     workers.execute(() -> {
-      boolean succeeded = runCompaction(compactor.tables, compaction);
+      boolean succeeded = runCompaction(compactor.tables, compaction, maxOutputBytes);
       maintenanceThread.execute(() -> {
         reservation.close();
         runningCount--;
@@ -262,9 +264,9 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   /** A failure leaves the store as it was, so flushes still wait until a retry has succeeded. */
-  private boolean runCompaction(RocksStore tables, Compaction compaction) {
+  private boolean runCompaction(RocksStore tables, Compaction compaction, long maxOutputBytes) {
     try {
-      return tables.compactFiles(compaction);
+      return tables.compactFiles(compaction, maxOutputBytes);
     } catch (UncheckedIOException e) {
       if (!closing) {
         LOG.warn("A compaction has failed and will be retried: {}", e.getMessage());

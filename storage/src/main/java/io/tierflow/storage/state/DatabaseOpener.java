@@ -44,7 +44,7 @@ public final class DatabaseOpener {
     requireDatabase(directory);
     try (RocksOptions options = new RocksOptions(settings, true)) {
       options.database.setParanoidChecks(true);
-      List<StoreName> names = StoreName.listNames(directory);
+      List<StoreName> names = listCurrentStores(directory);
       for (StoreName name : names) {
         String description = new DamageMarker(directory, name).getDescription();
         if (description != null && isRequiredGroup.test(name.groupId())) {
@@ -60,7 +60,7 @@ public final class DatabaseOpener {
               options.database, directory.toString(), createDescriptors(names, options), handles)) {
         for (int index = 0; index < names.size(); index++) {
           int groupId = names.get(index).groupId();
-          if (isRequiredGroup.test(groupId) && !appliedIndexes.containsKey(groupId)) {
+          if (isRequiredGroup.test(groupId)) {
             appliedIndexes.put(groupId, readAppliedIndex(db, handles.get(index)));
           }
         }
@@ -82,6 +82,14 @@ public final class DatabaseOpener {
     } catch (RocksDBException e) {
       throw translateFailure(directory, e);
     }
+  }
+
+  /** Omits staging stores. An opening drops them, and a power loss can take their tables. */
+  private static List<StoreName> listCurrentStores(Path directory) throws RocksDBException {
+    Map<Integer, StoreName> namesByGroupId = new LinkedHashMap<>();
+    StoreName.listNames(directory)
+        .forEach(name -> namesByGroupId.putIfAbsent(name.groupId(), name));
+    return List.copyOf(namesByGroupId.values());
   }
 
   private static long readAppliedIndex(RocksDB db, ColumnFamilyHandle handle)

@@ -171,17 +171,22 @@ final class RocksStore implements RocksReader {
 
   /** Returns false if the store was deleted or has turned out to be damaged. */
   boolean compactFiles(Compaction compaction) {
+    return compactFiles(compaction, Long.MAX_VALUE);
+  }
+
+  /** Fails with an {@link UncheckedIOException} once it has written {@code maxOutputBytes}. */
+  boolean compactFiles(Compaction compaction, long maxOutputBytes) {
     return callIfIntact(
         () -> {
-          if (compaction.conditional() && inspector.exceedsLiveBytes(compaction.requiredBytes())) {
+          boolean compressesBlocks =
+              database.compressesBlocks().get()
+                  || (getDamage() == null && inspector.needsBlockCompression(compaction.inputs()));
+          if (compaction.conditional()
+              && inspector.exceedsLiveBytes(compaction.requiredBytes(), compressesBlocks)) {
             return true;
           }
-          new CompactionJob(database, handle, compaction, () -> state != State.OPEN)
-              .runCompaction(
-                  database.compressesBlocks().get()
-                      || (getDamage() == null
-                          && inspector.needsBlockCompression(compaction.inputs())),
-                  this::findOldestSnapshotSequence);
+          new CompactionJob(database, handle, compaction, maxOutputBytes, () -> state != State.OPEN)
+              .runCompaction(compressesBlocks, this::findOldestSnapshotSequence);
           return true;
         },
         false,

@@ -41,6 +41,12 @@ final class StoreCompactor {
   /** Whether the last full compaction failed or skipped files. */
   private boolean previousPassIncomplete;
 
+  /**
+   * Half of the last compaction that failed, which may have outgrown the free space. It holds until
+   * the store has no compaction left to start.
+   */
+  private long maxTargetBytes = Long.MAX_VALUE;
+
   StoreCompactor(BufferedStore store, long maxFileBytes, long maxLevelZeroBytes) {
     this.store = store;
     this.maxFileBytes = maxFileBytes;
@@ -89,13 +95,15 @@ final class StoreCompactor {
   }
 
   /**
-   * Returns a compaction that fits {@code budget}, and marks its files busy. With {@code
+   * Returns a compaction that fits {@code diskBudget}, and marks its files busy. With {@code
    * mayReclaim}, it may start a full compaction that is planned and not otherwise due.
    */
-  @Nullable Compaction startCompaction(SpaceBudget budget, boolean mayReclaim) {
+  @Nullable Compaction startCompaction(SpaceBudget diskBudget, boolean mayReclaim) {
     if (System.nanoTime() - retryNanos < 0) {
       return null;
     }
+    SpaceBudget budget =
+        new SpaceBudget(Math.min(diskBudget.targetBytes(), maxTargetBytes), diskBudget.maxBytes());
     TableLayout layout = tables.getLayout();
     if (tables.getDamage() != null && !damageSeen && busyFiles.isEmpty()) {
       // Only the files that are written from now on are known to be readable.
@@ -122,6 +130,8 @@ final class StoreCompactor {
     }
     if (compaction != null) {
       busyFiles.addAll(compaction.inputs());
+    } else if (busyFiles.isEmpty() || damageSeen) {
+      maxTargetBytes = Long.MAX_VALUE;
     }
     return compaction;
   }
@@ -143,6 +153,7 @@ final class StoreCompactor {
     }
     if (!succeeded) {
       retryNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+      maxTargetBytes = compaction.requiredBytes() / 2;
     }
   }
 

@@ -5,6 +5,7 @@ import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
 import io.tierflow.storage.state.table.MergeInput;
+import io.tierflow.storage.state.table.TableSizeEstimator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,9 +28,6 @@ import org.rocksdb.SstFileMetaData;
 record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
   private static final String UNCOMPRESSED = "NoCompression";
   private static final int MAX_GROWTH_PERCENT = 20;
-
-  /** The sequence number, the lengths, and a share of the index and the filter. */
-  private static final int RECORD_OVERHEAD_BYTES = 16;
 
   TableLayout readLayout() {
     List<SortedRun> runs = new ArrayList<>();
@@ -146,15 +144,17 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
   }
 
   /** Reads the records that are not deleted until they exceed {@code maxBytes} in a table. */
-  boolean exceedsLiveBytes(long maxBytes) throws RocksDBException {
+  boolean exceedsLiveBytes(long maxBytes, boolean compressesBlocks) throws RocksDBException {
     try (ReadOptions options = new ReadOptions();
         RocksIterator iterator = db.newIterator(handle, options.setFillCache(false))) {
-      long liveBytes = 0;
-      for (iterator.seekToFirst(); iterator.isValid() && liveBytes <= maxBytes; iterator.next()) {
-        liveBytes += iterator.key().length + iterator.value().length + RECORD_OVERHEAD_BYTES;
+      TableSizeEstimator table = new TableSizeEstimator(compressesBlocks);
+      for (iterator.seekToFirst();
+          iterator.isValid() && table.getSizeBytes() <= maxBytes;
+          iterator.next()) {
+        table.addRecord(iterator.key(), iterator.value());
       }
       iterator.status();
-      return liveBytes > maxBytes;
+      return table.getSizeBytes() > maxBytes;
     }
   }
 

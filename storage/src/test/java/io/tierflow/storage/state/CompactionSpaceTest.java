@@ -9,10 +9,13 @@ import static io.tierflow.storage.state.StoreFixture.getTables;
 import static io.tierflow.storage.state.StoreFixture.measureTableBytes;
 import static io.tierflow.storage.state.StoreFixture.putRecords;
 import static io.tierflow.storage.state.StoreFixture.waitUntil;
+import static io.tierflow.storage.state.StoreFixture.writeMutations;
 import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.storage.state.compaction.Compaction;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,6 +153,33 @@ class CompactionSpaceTest {
     writeUncompactedRuns(() -> putRecords(store, range(-1, 0), 0, VALUE_BYTES), keptCount);
     assertReclaimsWithin(6 * MIB, 2 * MIB);
     assertRecordsBelow(keptCount);
+  }
+
+  /** The blocks of each run repeat one value, and those of their merge do not. */
+  @Test
+  void mergeThatOutgrowsItsInputsKeepsToTheFreeSpaceAndIsRepeatedInParts() {
+    int runCount = 8;
+    storage.raiseVersion(5);
+    capacityBytes.set(0);
+    for (int run = 0; run < runCount; run++) {
+      ByteString value = createValue(run, 0, 500);
+      writeMutations(
+          store,
+          IntStream.iterate(run, id -> id < RECORD_COUNT, id -> id + runCount),
+          id -> Mutation.newBuilder().setKey(createKey(id)).setValue(value));
+      store.flush();
+    }
+    long initialBytes = measureTableBytes(directory);
+    assertThat(initialBytes).isLessThan(2 * MIB);
+    // The single merge of all runs writes 10 MiB.
+    capacityBytes.set(initialBytes + 8 * MIB);
+
+    waitUntil(
+        "some runs are merged",
+        () -> {
+          assertThat(measureTableBytes(directory)).isLessThan(capacityBytes.get());
+          return countRuns() < runCount;
+        });
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -74,6 +75,25 @@ class CompressedTablesTest {
         compactAllFiles(store);
       }
       assertReadableRecords(store, featureLevel == 5);
+    }
+  }
+
+  /** A record takes about 560 bytes in compressed blocks, and 1,060 in plain ones. */
+  @ParameterizedTest
+  @CsvSource({"5, 700, true", "5, 450, false", "4, 700, false", "4, 1200, true"})
+  void conditionalMergeRunsIfItsOutputFits(int featureLevel, long recordBytes, boolean isMerged) {
+    try (RocksStateStorage storage = RocksStateStorage.create(directory, StateSettings.DEFAULT)) {
+      storage.raiseVersion(featureLevel);
+      KeyValueStore store = storage.openStore(1);
+      writeCompressibleRecords(store);
+      List<TableFile> files = StoreFixture.getFiles(store);
+      RocksStore tables = StoreFixture.getTables(store);
+
+      tables.compactFiles(
+          new Compaction(files, SortedRun.LAST_LEVEL, 16 << 20, recordBytes * RECORD_COUNT, true));
+
+      tables.refreshLayout();
+      assertThat(!StoreFixture.getFiles(store).equals(files)).isEqualTo(isMerged);
     }
   }
 

@@ -21,12 +21,15 @@ import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.StoreExport;
 import io.tierflow.runtime.StoreImport;
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.compaction.TableFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
@@ -202,6 +205,33 @@ class StoreTransferTest {
     sender = RocksStateStorage.open(senderDirectory, SETTINGS);
     receiver = RocksStateStorage.open(receiverDirectory, SETTINGS);
     assertNoTransferFiles();
+  }
+
+  /** On btrfs, the manifest's record of an import can survive a power loss without the links. */
+  @Test
+  void restartIgnoresAnImportWhoseTablesAreMissing() throws IOException {
+    KeyValueStore current = receiver.openStore(1);
+    putRecords(current, range(0, 100), 1, 100);
+    current.flush();
+    List<KeyValue> expected = readRecords(current);
+    List<String> keptNames = getFiles(current).stream().map(TableFile::name).toList();
+    putRecords(source, range(0, 100), 2, 100);
+    source.flush();
+    StoreFixture.stageCopy(source, receiver, 1);
+    receiver.close();
+    DiskFileStore files = new DiskFileStore(receiverDirectory);
+    List<String> importedNames =
+        files.listFiles().stream()
+            .filter(name -> name.endsWith(".sst") && !keptNames.contains(name))
+            .toList();
+    assertThat(importedNames).isNotEmpty();
+    importedNames.forEach(files::deleteFile);
+
+    DatabaseOpener.checkDatabase(receiverDirectory, SETTINGS, _ -> true, Map.of());
+    receiver = RocksStateStorage.open(receiverDirectory, SETTINGS);
+
+    assertThat(readRecords(receiver.openStore(1))).isEqualTo(expected);
+    assertThat(receiver.getDamageCount()).isZero();
   }
 
   private void assertNoTransferFiles() {

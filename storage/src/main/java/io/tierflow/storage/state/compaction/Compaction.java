@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * A rewrite of table files.
  *
- * @param requiredBytes the size of the outputs at most; they exist beside the inputs until the end
+ * @param requiredBytes the size of the outputs at most, unless they compress worse than the inputs.
+ *     They exist beside the inputs until the end.
  * @param conditional whether it runs only if the store's live records fit {@code requiredBytes}
  */
 public record Compaction(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one table file that RocksDB can read, from records in ascending key order. */
 public final class TableBuilder implements AutoCloseable {
-  private static final int DATA_RESTART_INTERVAL = 16;
+  static final int DATA_RESTART_INTERVAL = 16;
   private static final int SESSION_ID_LENGTH = 20;
   private static final SecureRandom RANDOM = new SecureRandom();
 
