@@ -30,7 +30,7 @@ A hold has three causes, which need different answers: a queue (count it), a sta
 | Before, with the index | 7,500 | 1,044 |
 | After, without the index | 12,000 | 157; 24 on warmer nodes |
 
-**Cost.** While a partition has a long queue, calls that wait for it delay the other calls of the partitions that send to it. Their mean latency is then limited to about 0.4 s. The notice does not know which partition a call waits for, so calls that wait for a stopped one then keep their credit as long. A tester saw refusals from that in 2 of 7 runs.
+**Cost.** While a partition has a long queue, calls that wait for it delay the other calls of the partitions that send to it. Their mean latency is then limited to about 0.4 s. The notice does not know which partition a call waits for, so [no delay counts while one is silent](bugs/held-calls-for-a-stopped-partition-keep-credit.md).
 
 ## Long first steps
 

@@ -14,7 +14,7 @@ Starting such calls at once was rejected, because all of them would reach a new 
 **Second fix.** Partitions without a leader share the second queue. A large call that met a short election therefore waited behind all calls of a stopped partition, for up to 8 s.
 In that queue, the calls whose partition serves again now go first, so they wait for at most one turn of 500 ms. A model found this by reading the code; it was shown with a fake cluster, not on real processes.
 
-**Limit.** While 48 MiB wait for a stopped partition, a large call that meets another's election is refused with `RESOURCE_EXHAUSTED`. A test expects that failure.
-A queue per partition would need a memory limit that does not grow with their number, and was not built.
+**Third fix.** While 48 MiB waited for a stopped partition, a large call that met another's election was refused. A queue per partition would need a memory limit that does not grow with their number.
+The full queue now refuses the newest calls of the partition with the most waiting bytes instead, until the shares are equal. Those calls were never sent, but their refusal comes after a wait.
 
 **Test.** `LargeCallIsolationTest`.

@@ -347,7 +347,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().onTick();
     failedGatewayLeases.onTick();
     dueIndexes.forEach(DueIndex::onTick);
-    services.holds().onTick();
+    services.holds().onTick(outboxes.stream().anyMatch(Outbox::hasSilentPartition));
     startTimerTasks.onTick();
     suspendedStarts.onTick();
     dateTimerRescheduler.onTick();

@@ -7,7 +7,6 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
@@ -35,7 +34,6 @@ class HeldCallCreditTest {
   }
 
   @Test
-  @ExpectedFailure(message = REFUSALS)
   void healthyPartitionServesCallsBesideHeldOnesWhileAThirdReportsAQueue() {
     assertIndependentCallsSucceed(1_000);
   }

@@ -112,10 +112,11 @@ final class HeldCalls {
     return Response.newBuilder().setStatus(status).build();
   }
 
-  void onTick() {
+  void onTick(boolean hasSilentPartition) {
+    long queueDelayMillis = hasSilentPartition ? 0 : host.getSlotCommandDelayMillis();
     long noticeDelayMillis =
         Math.min(
-            NOTICE_DELAY_MILLIS + QUEUE_DELAYS_PER_HOLD * host.getSlotCommandDelayMillis(),
+            NOTICE_DELAY_MILLIS + QUEUE_DELAYS_PER_HOLD * queueDelayMillis,
             Limits.MAX_RETRY_MILLIS);
     while (isFirstOlder(unannounced, noticeDelayMillis)) {
       Registration registration = unannounced.removeFirst();

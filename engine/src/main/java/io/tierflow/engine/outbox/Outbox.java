@@ -188,6 +188,11 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return nowMillis - Math.min(oldestMillis, oldestEvictedMillis);
   }
 
+  /** Returns whether a partition owes an answer, and has given none for the longest timeout. */
+  public boolean hasSilentPartition() {
+    return timeouts.hasSilentPartition(host.getMonotonicMillis());
+  }
+
   /** Returns a sequence above those of all opens of signal subscriptions so far. */
   public long getNextSignalOpenSequence() {
     return nextSignalOpenSequence;
@@ -393,6 +398,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     long nowMillis = host.getMonotonicMillis();
     while (!resendQueue.isEmpty() && resendQueue.first().resendAtMillis <= nowMillis) {
       TrackedEntry entry = resendQueue.first();
+      timeouts.recordTimeout(entry.target.partitionId(), entry.trackedAtMillis, nowMillis);
       if (timeouts.isQueued(
           entry.target.partitionId(), entry.lastSentMillis, nowMillis - entry.timeoutMillis)) {
         // It keeps its position in the window, so a slow target gets neither copies nor more.

@@ -18,6 +18,9 @@ public final class ResendTimeouts {
   private final Map<Integer, Long> roundTripMillisByPartitionId = new HashMap<>();
   private final Map<Integer, Progress> progressByPartitionId = new HashMap<>();
 
+  /** The last time at which each partition was found silent, if it has not answered since. */
+  private final Map<Integer, Long> silenceMillisByPartitionId = new HashMap<>();
+
   private static final class Progress {
     long answerMillis;
 
@@ -49,6 +52,25 @@ public final class ResendTimeouts {
     Progress progress = progressByPartitionId.computeIfAbsent(partitionId, _ -> new Progress());
     progress.answerMillis = nowMillis;
     progress.sentMillis = Math.max(progress.sentMillis, sentMillis);
+    silenceMillisByPartitionId.remove(partitionId);
+  }
+
+  /** A command that has existed since {@code createdMillis} has timed out. */
+  void recordTimeout(int partitionId, long createdMillis, long nowMillis) {
+    Progress progress = progressByPartitionId.get(partitionId);
+    long sinceMillis =
+        Math.max(createdMillis, progress == null ? createdMillis : progress.answerMillis);
+    if (nowMillis - sinceMillis >= MAX_TIMEOUT_MILLIS) {
+      silenceMillisByPartitionId.put(partitionId, nowMillis);
+    }
+  }
+
+  /** See {@link Outbox#hasSilentPartition}. Silence expires if no command remains to time out. */
+  boolean hasSilentPartition(long nowMillis) {
+    silenceMillisByPartitionId
+        .values()
+        .removeIf(silenceMillis -> nowMillis - silenceMillis > 2 * MAX_TIMEOUT_MILLIS);
+    return !silenceMillisByPartitionId.isEmpty();
   }
 
   /**

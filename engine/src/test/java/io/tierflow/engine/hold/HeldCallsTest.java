@@ -13,17 +13,18 @@ class HeldCallsTest {
   private int noticeCount;
 
   @ParameterizedTest
-  @CsvSource({"0, 30", "200, 830"})
-  void noticeWaitsForTheQueuesBetweenSlots(long queueDelayMillis, long expectedMillis) {
+  @CsvSource({"0, false, 30", "200, false, 830", "200, true, 30"})
+  void noticeWaitsForTheQueuesBetweenSlots(
+      long queueDelayMillis, boolean hasSilentPartition, long expectedMillis) {
     HeldCalls calls = new HeldCalls(createHost(queueDelayMillis), 1);
     calls.registerCall(new GatewayCall(new GatewayId(0, 0), 1), 0, 0, () -> {});
 
     nowMillis = expectedMillis - 1;
-    calls.onTick();
+    calls.onTick(hasSilentPartition);
     assertThat(noticeCount).isZero();
 
     nowMillis = expectedMillis;
-    calls.onTick();
+    calls.onTick(hasSilentPartition);
     assertThat(noticeCount).isOne();
   }
 

@@ -9,10 +9,14 @@ import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +50,7 @@ final class LargeCallQueue {
   private final Starter starter;
   private final IntFunction<@Nullable LargeCallQueue> findFallbackQueue;
   private final IntPredicate isPreferredSlot;
+  private final IntUnaryOperator getShareId;
   private final Consumer<Boolean> refusalListener;
   private final List<WaitingCall> waitingCalls = new ArrayList<>();
   private long waitingBytes;
@@ -55,6 +60,7 @@ final class LargeCallQueue {
   /**
    * @param findFallbackQueue returns the queue that takes over a call to a slot, or null
    * @param isPreferredSlot whether the calls to a slot pass the other waiting calls
+   * @param getShareId groups the slots whose calls get an equal share of a full queue
    * @param refusalListener learns whether this queue refuses further calls
    */
   LargeCallQueue(
@@ -62,8 +68,10 @@ final class LargeCallQueue {
       Starter starter,
       IntFunction<@Nullable LargeCallQueue> findFallbackQueue,
       IntPredicate isPreferredSlot,
+      IntUnaryOperator getShareId,
       Consumer<Boolean> refusalListener) {
     this.isPreferredSlot = isPreferredSlot;
+    this.getShareId = getShareId;
     this.findFallbackQueue = findFallbackQueue;
     this.refusalListener = refusalListener;
     this.context = context;
@@ -79,7 +87,7 @@ final class LargeCallQueue {
   }
 
   void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
-    if (waitingBytes >= MAX_WAITING_BYTES) {
+    if (waitingBytes >= MAX_WAITING_BYTES && !tryEvictCalls(request)) {
       refuseCall(callback);
       return;
     }
@@ -88,6 +96,39 @@ final class LargeCallQueue {
         new WaitingCall(
             request, context.getNanos() + MILLISECONDS.toNanos(timeoutMillis), callback));
     startCalls();
+  }
+
+  /**
+   * Refuses the newest calls of the largest share, while that share would still be as large as that
+   * of {@code request}. Returns whether the queue then has room.
+   */
+  private boolean tryEvictCalls(Request request) {
+    Map<Integer, Long> bytesByShareId = new HashMap<>();
+    for (WaitingCall call : waitingCalls) {
+      bytesByShareId.merge(
+          getShareId.applyAsInt(call.request.getSlot()),
+          (long) Requests.estimateHeapBytes(call.request),
+          Long::sum);
+    }
+    int largestId =
+        Collections.max(bytesByShareId.entrySet(), Map.Entry.comparingByValue()).getKey();
+    long surplusBytes =
+        bytesByShareId.getOrDefault(largestId, 0L)
+            - bytesByShareId.getOrDefault(getShareId.applyAsInt(request.getSlot()), 0L)
+            - Requests.estimateHeapBytes(request);
+    for (int index = waitingCalls.size() - 1;
+        index >= 0 && waitingBytes >= MAX_WAITING_BYTES;
+        index--) {
+      WaitingCall call = waitingCalls.get(index);
+      int sizeBytes = Requests.estimateHeapBytes(call.request);
+      if (sizeBytes <= surplusBytes && getShareId.applyAsInt(call.request.getSlot()) == largestId) {
+        waitingCalls.remove(index);
+        waitingBytes -= sizeBytes;
+        surplusBytes -= sizeBytes;
+        refuseCall(call.callback);
+      }
+    }
+    return waitingBytes < MAX_WAITING_BYTES;
   }
 
   void refuseWaitingCalls() {

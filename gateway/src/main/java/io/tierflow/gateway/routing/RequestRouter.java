@@ -76,9 +76,11 @@ public final class RequestRouter {
             this::admitCall,
             this::findFallbackQueue,
             _ -> true,
+            _ -> 0,
             context.gates::setRefusingLargeCalls);
     leaderlessLargeCalls =
-        new LargeCallQueue(context, this::admitCall, _ -> null, this::isServing, _ -> {});
+        new LargeCallQueue(
+            context, this::admitCall, _ -> null, this::isServing, this::getPartitionId, _ -> {});
     tickTimer = new DeadlineTimer(context, this::checkTimeouts);
   }
 

@@ -7,7 +7,6 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,7 +49,6 @@ class LargeCallIsolationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "outcomes after the election")
   void largeCallThatMeetsAnElectionIsNotRefusedForThoseOfAStoppedPartition() {
     Request.Builder call = CoreFixture.createPublication(0, "m").toBuilder();
     call.getPublishMessageBuilder().setVariables(ByteString.copyFrom(new byte[3 << 20]));
