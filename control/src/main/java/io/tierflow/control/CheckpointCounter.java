@@ -39,6 +39,11 @@ final class CheckpointCounter {
     }
   }
 
+  /** For a tick in which the checkpoint must not rise. */
+  void skipTick(long tickMillis) {
+    millisSinceRaise += tickMillis;
+  }
+
   /** A partition is ahead only after the control group was restored from an older copy. */
   void raiseCheckpoint() {
     long highestCheckpoint =

@@ -1,5 +1,6 @@
 package io.tierflow.control;
 
+import io.tierflow.control.backup.CutScheduler;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -69,6 +70,7 @@ final class ControlLeader {
   private final ResizeCoordinator resizes;
   private final HotPartitionBalancer hotPartitions;
   private final SlowLeaderBalancer slowLeaders;
+  private final CutScheduler cuts;
   private final BackupCoordinator backups;
   private final RestoreCoordinator restores;
   private final StatusReporter status;
@@ -133,7 +135,12 @@ final class ControlLeader {
             () -> getCommittedDeployments().reader(),
             checkpoints::raiseCheckpoint,
             this::proposeRewrites);
-    backups = new BackupCoordinator(context);
+    cuts =
+        new CutScheduler(
+            context,
+            (nodeId, notice) ->
+                channel.sendMessage(nodeId, ControlMessage.newBuilder().setCutNotice(notice)));
+    backups = new BackupCoordinator(context, cuts);
     resizes.holdRetirementsWhile(backups::needsPartition);
     restores = new RestoreCoordinator(context, watermark::resetWatermark);
     status = new StatusReporter(state, statistics, resizes, backups, restores);
@@ -212,6 +219,7 @@ final class ControlLeader {
             .build());
     statistics.putHealth(nodeId, heartbeat.getHealth());
     statistics.putIgnoredStep(nodeId, heartbeat.getIgnoredStepMillis());
+    cuts.onHeartbeat(nodeId, heartbeat);
     if (members.onHeartbeat(nodeId, heartbeat)) {
       planReplicas();
     }
@@ -331,17 +339,22 @@ final class ControlLeader {
     if (stopped) {
       return;
     }
+    long startNanos = channel.context.loop().getMonotonicNanos();
     scheduleTick();
     elapsedMillis += TICK_MILLIS;
     members.onTick(TICK_MILLIS);
     times.onTick(TICK_MILLIS);
     long previousCheckpoint = state.getHeader().getCheckpoint();
-    if (watermark.onTick(TICK_MILLIS)) {
+    boolean hasRoundEnded = watermark.onTick(TICK_MILLIS);
+    if (cuts.hasAnnouncedCut()) {
+      checkpoints.skipTick(TICK_MILLIS);
+    } else if (hasRoundEnded) {
       // Both have the same period. In one entry, the checkpoint adds no write to an idle cluster.
       checkpoints.raiseCheckpoint();
     } else {
       checkpoints.onTick(TICK_MILLIS);
     }
+    cuts.onTick(TICK_MILLIS, startNanos);
     backups.onTick(TICK_MILLIS);
     if (state.getHeader().getCheckpoint() > previousCheckpoint) {
       eventRetention.applyLimits();

@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.protocol.schema.CutNotice;
+import io.tierflow.protocol.CutNotices;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -45,6 +47,7 @@ public final class ControlPlane {
   private final HistoryFilter historyFilter;
   private final MetadataFreshnessCheck metadataFreshnessCheck;
   private final FreshnessToken token;
+  private final CutNotices cutNotices = new CutNotices();
   private @Nullable LeaderLifecycle lifecycle;
   private long lastUpdateTerm;
 
@@ -267,6 +270,10 @@ public final class ControlPlane {
     channel.archives = archives;
   }
 
+  public CutNotices getCutNotices() {
+    return cutNotices;
+  }
+
   /** The result is thread-safe. */
   public DeploymentReader getDeploymentReader() {
     return copy.getDeployments()::readDeployment;
@@ -348,7 +355,15 @@ public final class ControlPlane {
           copy.getDeployments()
               .acceptChunk(fromNodeId, message.getDeploymentChunk().getDeploymentsList());
       case CALL_REPLY -> calls.onReply(message.getCallReply());
+      case CUT_NOTICE -> onCutNotice(message.getCutNotice());
       case PROBE, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void onCutNotice(CutNotice notice) {
+    if (notice.getProcessId() == copy.getProcessId()
+        && notice.getTerm() >= channel.getLeader().getTerm()) {
+      cutNotices.addNotice(notice);
     }
   }
 

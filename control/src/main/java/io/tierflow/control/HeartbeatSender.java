@@ -1,5 +1,6 @@
 package io.tierflow.control;
 
+import io.tierflow.protocol.CutNotices;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.control.state.ClusterStatistics;
@@ -182,6 +183,11 @@ final class HeartbeatSender {
       heartbeat.setHealth(health);
       heartbeat.setIgnoredStepMillis(
           Math.max(0, channel.context.loop().getWallClock().getIgnoredStepMillis()));
+    }
+    if (copy.getNewest().getFeatureLevel() >= CutNotices.FEATURE_LEVEL) {
+      heartbeat
+          .setSentNanos(channel.context.loop().getMonotonicNanos())
+          .setSenderProcessId(copy.getProcessId());
     }
     if (leaderOffsetTerm == channel.getLeader().getTerm()) {
       heartbeat.setMinLeaderMillis(channel.getNowMillis() + leaderOffsetMillis);

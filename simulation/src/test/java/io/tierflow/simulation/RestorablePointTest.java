@@ -176,7 +176,6 @@ class RestorablePointTest {
 
   /** The second gateway learns of the cut late, and the client carries no checkpoint to it. */
   @Test
-  @ExpectedFailure(message = "the earlier write")
   void pointHasAClientsEarlierWriteIfItHasTheLaterOne() {
     scenario = new Scenario(1, ClusterSettings.createDefault(3, 3).withReplicationFactor(1));
     BackupScenario backups = new BackupScenario(scenario);

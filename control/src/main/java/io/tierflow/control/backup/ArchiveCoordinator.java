@@ -32,6 +32,7 @@ final class ArchiveCoordinator {
   private static final int DELETIONS_PER_CALL = 50;
 
   private final CoordinatorContext context;
+  private final CutScheduler cuts;
   private final ClusterState state;
   private final FormerArchives formerArchives;
   private @Nullable ArchiveRun run;
@@ -60,7 +61,8 @@ final class ArchiveCoordinator {
   /** {@code restorableMillis} is known only if the chain has lost its base. */
   private record BaseCheck(boolean hasBase, long restorableMillis) {}
 
-  ArchiveCoordinator(CoordinatorContext context) {
+  ArchiveCoordinator(CoordinatorContext context, CutScheduler cuts) {
+    this.cuts = cuts;
     this.context = context;
     state = context.state();
     formerArchives = new FormerArchives(context, this::recordSuccessor);
@@ -216,7 +218,7 @@ final class ArchiveCoordinator {
 
   private void startRun() {
     editChain();
-    run = new ArchiveRun(context, this::recordGap);
+    run = new ArchiveRun(context, cuts, this::recordGap);
     run.start();
   }
 

@@ -1,5 +1,6 @@
 package io.tierflow.control.backup;
 
+import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
@@ -50,6 +51,7 @@ final class ArchiveRun {
   static final int TIME_STEP_LEVEL = 5;
 
   private final CoordinatorContext context;
+  private final CutScheduler cuts;
   private final ClusterState state;
   private final long clusterId;
   private final ArchiveClient archive;
@@ -74,6 +76,7 @@ final class ArchiveRun {
 
   /** A requested cut. */
   private static final class Cut {
+    final OrderedCut order;
     final BackupManifest description;
     final int deploymentCount;
     final long lastRemovalSequence;
@@ -86,8 +89,9 @@ final class ArchiveRun {
     final Map<Integer, PartitionBackup> partById = new TreeMap<>();
     boolean isWriting;
 
-    Cut(CoordinatorContext context) {
-      description = context.endCheckpoint().build();
+    Cut(CoordinatorContext context, OrderedCut order) {
+      this.order = order;
+      description = order.description;
       deploymentCount = context.state().getHeader().getDeploymentCount();
       lastRemovalSequence = context.deployments().getLastRemovalSequence();
       followsBase = context.state().getHeader().getBackups().getArchive().getHasBase();
@@ -95,7 +99,8 @@ final class ArchiveRun {
     }
   }
 
-  ArchiveRun(CoordinatorContext context, Consumer<String> onGap) {
+  ArchiveRun(CoordinatorContext context, CutScheduler cuts, Consumer<String> onGap) {
+    this.cuts = cuts;
     this.context = context;
     this.onGap = onGap;
     state = context.state();
@@ -200,8 +205,11 @@ final class ArchiveRun {
     }
     if (hasChain() && millisSinceRecord > MAX_DELAY_MILLIS + getSettings().getIntervalMillis()) {
       onGap.accept(describeDelay().orElseThrow());
-    } else if (isOpen && cut == null && isCutDue()) {
-      requestCut();
+    } else if (isOpen && cut == null) {
+      if (isCutDue()) {
+        cuts.requestCut().ifPresent(this::requestCut);
+      }
+      cuts.announceCut(getSettings().getIntervalMillis() - millisSinceCut);
     }
   }
 
@@ -214,10 +222,16 @@ final class ArchiveRun {
       return;
     }
     int partitionId = groupReport.getGroupId();
+    current.order.recordConfirmation(partitionId, report.getNoticeTerm());
     if (!report.getGapReason().isEmpty()) {
       onGap.accept(context.describeFailure(state.getGroup(partitionId), report.getGapReason()));
     } else if (!report.getPart().isEmpty() && !current.partById.containsKey(partitionId)) {
-      addPart(current, parsePart(report));
+      if (current.order.acceptDelivery(groupReport)) {
+        addPart(current, parsePart(report));
+      } else {
+        withdrawCut();
+        millisSinceCut = getSettings().getIntervalMillis();
+      }
     }
   }
 
@@ -249,8 +263,8 @@ final class ArchiveRun {
         || (getBackups().getSuccessorClusterId() != 0 && getChain().getHasBase());
   }
 
-  private void requestCut() {
-    Cut requested = new Cut(context);
+  private void requestCut(OrderedCut order) {
+    Cut requested = new Cut(context, order);
     state.getLivePartitions().stream()
         .map(Group::getGroupId)
         .filter(this::hasOwnedSinceRecord)

@@ -41,14 +41,16 @@ public final class BackupCoordinator {
   private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
 
   private final CoordinatorContext context;
+  private final CutScheduler cuts;
   private final ClusterState state;
   private final ArchiveCoordinator archive;
   private @Nullable BackupRun run;
 
-  public BackupCoordinator(CoordinatorContext context) {
+  public BackupCoordinator(CoordinatorContext context, CutScheduler cuts) {
+    this.cuts = cuts;
     this.context = context;
     state = context.state();
-    archive = new ArchiveCoordinator(context);
+    archive = new ArchiveCoordinator(context, cuts);
   }
 
   public static void checkLocation(String location) throws RefusalException {
@@ -225,7 +227,7 @@ public final class BackupCoordinator {
   }
 
   private void startRun() {
-    BackupRun started = new BackupRun(context, this::completeBackup, this::failBackup);
+    BackupRun started = new BackupRun(context, cuts, this::completeBackup, this::failBackup);
     run = started;
     started.start();
   }

@@ -1,5 +1,6 @@
 package io.tierflow.control.backup;
 
+import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -49,6 +50,7 @@ final class BackupRun {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   private final CoordinatorContext context;
+  private final CutScheduler cuts;
   private final ClusterState state;
   private final BackupId id;
   private final BackupSettings settings;
@@ -60,6 +62,7 @@ final class BackupRun {
   private boolean isPrepared;
   private boolean isCommitted;
   private @Nullable Cut cut;
+  private int unconfirmedCutCount;
   private long stalledMillis;
 
   /**
@@ -67,6 +70,7 @@ final class BackupRun {
    * @param backups as of the cut
    */
   private record Cut(
+      OrderedCut order,
       BackupManifest manifest,
       BackupState backups,
       int deploymentCount,
@@ -74,7 +78,8 @@ final class BackupRun {
       Set<Integer> awaitedPartitionIds) {}
 
   BackupRun(
-      CoordinatorContext context, Consumer<BackupManifest> onCompleted, Consumer<String> onFailed) {
+      CoordinatorContext context, CutScheduler cuts, Consumer<BackupManifest> onCompleted, Consumer<String> onFailed) {
+    this.cuts = cuts;
     this.context = context;
     this.onCompleted = onCompleted;
     this.onFailed = onFailed;
@@ -158,11 +163,28 @@ final class BackupRun {
     } else if (cut != null
         && report.getDeliveredCheckpoint() == cut.manifest().getCheckpoint()
         && cut.awaitedPartitionIds().remove(partitionId)) {
-      stalledMillis = 0;
-      if (cut.awaitedPartitionIds().isEmpty()) {
-        storeDeployments(cut, cut.manifest(), context.committedDeployments().get());
-      }
+      onCutDelivered(cut, groupReport);
     }
+  }
+
+  private void onCutDelivered(Cut delivered, GroupReport report) {
+    delivered.order().recordConfirmation(report.getGroupId(), report.getBackup().getNoticeTerm());
+    stalledMillis = 0;
+    if (!delivered.order().acceptDelivery(report)) {
+      withdrawCut();
+      if (++unconfirmedCutCount >= MAX_ATTEMPT_COUNT) {
+        onFailed.accept(
+            "partitions have learned of %d cuts too late, the last time partition %d, because a link or the control group is slow"
+                .formatted(unconfirmedCutCount, report.getGroupId()));
+      }
+    } else if (delivered.awaitedPartitionIds().isEmpty()) {
+      storeDeployments(delivered, delivered.manifest(), context.committedDeployments().get());
+    }
+  }
+
+  private void withdrawCut() {
+    cut = null;
+    editBackup().clearCutCheckpoint();
   }
 
   void onTick(long tickMillis) {
@@ -173,11 +195,10 @@ final class BackupRun {
       return;
     }
     if (cut != null && !cut.awaitedPartitionIds().stream().allMatch(this::canDeliverCut)) {
-      cut = null;
-      editBackup().clearCutCheckpoint();
+      withdrawCut();
     }
     if (isPrepared && cut == null && findPartitionsWithoutBase().isEmpty()) {
-      chooseCut();
+      cuts.requestCut().ifPresent(this::chooseCut);
     }
   }
 
@@ -248,11 +269,12 @@ final class BackupRun {
   }
 
   /** The cut holds all that was acknowledged before this call. */
-  private void chooseCut() {
-    BackupManifest manifest = context.endCheckpoint().setId(id.toString()).build();
+  private void chooseCut(OrderedCut order) {
+    BackupManifest manifest = order.description.toBuilder().setId(id.toString()).build();
     List<Integer> partitionIds = state.getLivePartitions().stream().map(Group::getGroupId).toList();
     cut =
         new Cut(
+            order,
             manifest,
             state.getHeader().getBackups(),
             state.getHeader().getDeploymentCount(),

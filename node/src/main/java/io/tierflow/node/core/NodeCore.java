@@ -267,7 +267,7 @@ public final class NodeCore implements Network.Listener {
     gateway.setLeaseCheck(lease::isValid);
     replicaLoops
         .getLoops()
-        .forEach(loop -> loop.getPartitions().setArchiveAccess(archives, lease::isValid));
+        .forEach(loop -> loop.getPartitions().setArchiveAccess(archives, lease::isValid, control.getCutNotices()));
   }
 
   /** {@code listener} receives each version once it is stored. */

@@ -109,6 +109,7 @@ final class BackupAttempt {
             .setAttemptId(attemptId)
             .setCopiedBytes(base.getCopiedBytes())
             .setDeliveredCheckpoint(deliveredCheckpoint)
+            .setNoticeTerm(state.pipeline.cutPauses.getNoticeTerm(deliveredCheckpoint))
             .setFailure(archive.getFailure());
     if (base.isStored()) {
       report.setBaseCheckpoint(base.getCheckpoint());

@@ -151,6 +151,7 @@ final class CutUpload {
   ArchiveReport createReport() {
     return result.toBuilder()
         .setCutCheckpoint(getCutCheckpoint())
+        .setNoticeTerm(state.pipeline.cutPauses.getNoticeTerm(getCutCheckpoint()))
         .setFailure(archive.getFailure())
         .build();
   }

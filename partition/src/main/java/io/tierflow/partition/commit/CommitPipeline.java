@@ -37,6 +37,7 @@ public final class CommitPipeline {
   private record ApplyWaiter(long index, Runnable action) {}
 
   public final SlotCommandDelays slotCommandDelays = new SlotCommandDelays();
+  public final CutPauses cutPauses;
 
   private final PartitionEnvironment environment;
   private final LeaderSession session;
@@ -60,6 +61,9 @@ public final class CommitPipeline {
   private long lastProposalNanos;
   private EventLoop.@Nullable Timer holdTimer;
 
+  /** Set while the pending batch waits for the end of a cut. */
+  private EventLoop.@Nullable Timer pauseTimer;
+
   public CommitPipeline(
       PartitionEnvironment environment,
       LeaderSession session,
@@ -71,6 +75,7 @@ public final class CommitPipeline {
     this.counters = counters;
     this.leader = leader;
     this.queuedCommandCount = queuedCommandCount;
+    cutPauses = new CutPauses(environment.cutNotices, counters.causalContext.getCheckpoint(), environment.context.loop().getMonotonicNanos());
   }
 
   /** Returns the next entry, which will be proposed without a further call. */
@@ -139,6 +144,7 @@ public final class CommitPipeline {
     }
     // A partition without unapplied entries never waits, so a stalled one cannot stop the others.
     return session.isAcceptingProposals()
+        && entry.getSizeBytes() < Limits.BATCH_BYTES
         && unappliedBytes < MAX_UNAPPLIED_BYTES
         && (unappliedBytes == 0 || environment.unappliedBytes < MAX_UNAPPLIED_BYTES_PER_LOOP);
   }
@@ -179,7 +185,7 @@ public final class CommitPipeline {
       holdTimer.cancel();
       holdTimer = null;
     }
-    if (!hasPendingBatch() || !session.isAcceptingProposals()) {
+    if (!hasPendingBatch() || !session.isAcceptingProposals() || waitForCut()) {
       return;
     }
     MutationBatch mutations = proposeEntry();
@@ -191,6 +197,34 @@ public final class CommitPipeline {
     session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
   }
 
+  /** Returns whether the next entry must wait. A higher checkpoint requests a proposal by itself. */
+  private boolean waitForCut() {
+    if (pauseTimer != null) {
+      pauseTimer.cancel();
+      pauseTimer = null;
+    }
+    if (!needsEntry()) {
+      return false;
+    }
+    EventLoop loop = environment.context.loop();
+    long nowNanos = loop.getMonotonicNanos();
+    long checkpoint = counters.causalContext.getCheckpoint();
+    long pauseNanos = cutPauses.computePauseNanos(checkpoint, nowNanos);
+    if (pauseNanos == 0) {
+      cutPauses.recordEntry(checkpoint, nowNanos);
+      return false;
+    }
+    pauseTimer = loop.schedule(pauseNanos, environment.proposalTrigger::requestRun);
+    return true;
+  }
+
+  /** A key that an effect exposes must never be generated again, even if nothing else is written. */
+  private boolean needsEntry() {
+    return !entry.isEmpty()
+        || headerWriteRequested
+        || counters.nextKeyCounter != proposedHeader.getNextKeyCounter();
+  }
+
   public void runAppliedActions() {
     releaseEntries(session.getAppliedIndex());
     while (!applyWaiters.isEmpty()
@@ -200,10 +234,7 @@ public final class CommitPipeline {
   }
 
   private MutationBatch proposeEntry() {
-    // A key that an effect exposes must never be generated again, even if nothing else was written.
-    if (entry.isEmpty()
-        && !headerWriteRequested
-        && counters.nextKeyCounter == proposedHeader.getNextKeyCounter()) {
+    if (!needsEntry()) {
       return MutationBatch.getDefaultInstance();
     }
     headerWriteRequested = false;

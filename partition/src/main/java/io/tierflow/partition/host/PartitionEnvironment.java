@@ -1,5 +1,6 @@
 package io.tierflow.partition.host;
 
+import io.tierflow.protocol.CutNotices;
 import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
@@ -71,6 +72,7 @@ public final class PartitionEnvironment {
 
   public ArchiveAccess archives = ArchiveAccess.NONE;
   public BooleanSupplier hasLease = () -> false;
+  public CutNotices cutNotices = new CutNotices();
 
   /** The size of the committed mutations that wait for their upload into a backup. */
   public long backupBacklogBytes;
