@@ -23,7 +23,7 @@ An event stream needs the same thing in another form: a position that only grows
 3. Every entry stores the number as of its proposal. A new number causes an entry, so an idle partition also closes its cuts.
 
 The gateway is a channel like the others: a poll with an idempotency key leases jobs in some partitions and stores them in another.
-A client that uses two gateways is not covered. Its later write can be in a cut without its earlier one, while the second gateway lacks the number.
+A client that uses two gateways is not covered. Its later write can be in a cut without its earlier one, while the second gateway lacks the number. [Announced cuts](ordered-cuts.md) close that for backups and the archive.
 
 The design had a field in each of four batch types. One pair of fields in `Envelope` needs one merge per receiver, and a new
 message type cannot forget it there. The feature level has the same needs, so `CausalContext` holds both.

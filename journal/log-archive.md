@@ -61,7 +61,7 @@ has its earlier owner's mutations in the second record and not its later owner's
 
 The removal of the retirement rule first gave a wrong restore and no gap: all slots had an owner at the cut, and nothing noticed the missing log. A record now also needs every partition that had slots in the one before.
 
-One hole remains, in a cluster that has already lost data: a log that is forked after the archived position, within the second in which one of its slots is released.
+A log that is forked after the archived position, within the second in which one of its slots is released, [is a gap too](bugs/fork-behind-archived-position.md).
 
 ## Tests
 

@@ -21,6 +21,9 @@ Counting D ends the TTLs of B early, which loses messages, and the fault model a
 | Wait, and ask the operator which history it was | A new command, and an outage after a disaster for each cluster whose clocks were ever corrected |
 | **Count D - X, as 0.4.0 did** | Chosen |
 
+**A second reader checked the argument**, and looked for an input that differs. A forward step that the cluster saw before fits both: in B it corrected clocks that were behind.
+No monotonic clock spans a reboot of all machines, or the time between a backup and its restore. The store's timestamps would, but the fault model lets its clock step with the others. The argument holds.
+
 **Fix.** `is_time_verified` is deleted, with [its transfer in a resize](resize-forgets-confirmed-time.md). So a restore or a promotion has no confirmation to drop either.
 
 **Cost.** History A is open again with a confirmation, as it always was without: `downtimeCountsAfterAVerifiedCorrection` is expected to fail.

@@ -21,6 +21,9 @@ That also ends the late firing of a replaced version's start timer. It needs no 
 
 **Cost.** During a move, a deployment takes one more report and installation, and can wait for the release. A move waits for the source's scan of waiting start messages.
 
-**Limits.** A partition with a pending reclamation is not held, because its moves wait for that reclamation. Nor is a leader of 0.4.0.
+**Limits.** A leader of 0.4.0 is not held.
+
+Nor is a partition with a pending reclamation, which was first listed as a second limit. By a second reading it is none: a reclamation is ordered only if no move has existed since its scan began, so it precedes each move in the metadata.
+The source begins no copy before it has installed it, so it still owns the slots for each deployment up to that one, and the later ones are held as usual.
 
 **Test.** `DeploymentInstallerTest.slotsLeaveOnlyOnceTheirStartEventsAreUpdatedAndTheTargetFollowsTheSource` and `neitherPartitionInstallsADeploymentWhileTheSlotsHaveNoOwner`.

@@ -1,4 +1,4 @@
-# A point can have a client's later write without its earlier one (open)
+# A point had a client's later write without its earlier one
 
 **Found by** an independent test of 0.4.0.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint travels in the metadata and between nodes, but stock clients carry none. Each partition ends the cut when it learns of it.
 
-**The argument that no fix keeps the other promises.** Take partitions P and Q, and a moment at which P has ended the cut and Q has not learned of it. A client's write to P is then outside the cut.
+**A first, wrong argument that no fix exists.** Take partitions P and Q, and a moment at which P has ended the cut and Q has not learned of it. A client's write to P is then outside the cut.
 Its next write reaches Q through another gateway, and carries nothing of the first. Q has the same state and inputs as in a run without the first write, and without any cut. So one of three must hold:
 
 | Rule | Consequence |
@@ -17,9 +17,12 @@ Its next write reaches Q through another gateway, and carries nothing of the fir
 
 A restore cannot repair it either: the logs of the two orders of those writes are equal apart from their clocks' times. None of the three was built.
 
-**Cost.** None.
+**Its gaps.** A second reader saw that an answer may wait for a bounded time, and that a cut can be abandoned. The third row also confuses calendar clocks with monotonic ones, whose offset a round trip bounds.
 
-**Test.** `RestorablePointTest.pointHasAClientsEarlierWriteIfItHasTheLaterOne`, which is expected to fail.
+**Fix.** From feature level 5, [each cut is announced](../ordered-cuts.md). Partitions propose nothing from a time before the cut until they learn of its end, and the control leader uses only a cut whose pause all have confirmed.
 
-**A second reader found a gap in that argument.** It holds only if no answer may ever wait. P could hold its answers, but not its commits, until all partitions have ended the cut, and abandon the cut after a short timeout.
-That costs a round trip for some answers each second, and keeps the partitions independent. So this fix is left to try.
+**Cost.** One pause of about a control commit per cut; the design has the figures. A change of a partition's leader during a cut replaces that cut.
+
+**Limits.** Monotonic clocks whose rates differ by over 0.1%, and feature level 4, have the earlier behaviour.
+
+**Test.** `OrderedCutTest`, `RestorablePointTest.pointHasAClientsEarlierWriteIfItHasTheLaterOne`, and the rule removals `cut-pause` and `cut-confirmation`.

@@ -75,6 +75,11 @@ public final class Manifests {
     return new SlotSources(manifest).findMissingSlot();
   }
 
+  /** True only for a cut of a cluster that has lost data. */
+  public static boolean hasOutdatedOwner(BackupManifest manifest) {
+    return new SlotSources(manifest).hasOutdatedOwner();
+  }
+
   public static int countDeployments(BackupManifest manifest) {
     List<StoredObject> objects = manifest.getDeploymentsList();
     return objects.isEmpty() ? 0 : objects.getLast().getEnd() - 1;

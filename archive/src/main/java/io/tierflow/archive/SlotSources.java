@@ -18,8 +18,10 @@ final class SlotSources {
   private static final int NO_PARTITION = 0;
 
   private final int[] partitionIdBySlot = new int[Slots.COUNT];
+  private final BackupManifest manifest;
 
   SlotSources(BackupManifest manifest) {
+    this.manifest = manifest;
     long[] rankBySlot = new long[Slots.COUNT];
     for (PartitionBackup partition : manifest.getPartitionsList()) {
       for (SlotDirectoryRecord.Entry entry : partition.getDirectory().getEntriesList()) {
@@ -39,6 +41,22 @@ final class SlotSources {
     return IntStream.range(0, Slots.COUNT)
         .filter(slot -> partitionIdBySlot[slot] == NO_PARTITION)
         .findFirst();
+  }
+
+  /** Whether a partition owns a slot that comes from another, so its log lacks the release. */
+  boolean hasOutdatedOwner() {
+    for (PartitionBackup partition : manifest.getPartitionsList()) {
+      int partitionId = partition.getPartitionId();
+      for (SlotDirectoryRecord.Entry entry : partition.getDirectory().getEntriesList()) {
+        SlotRange slots = entry.getAssignment().getSlots();
+        if (entry.getAssignment().getPartitionId() == partitionId
+            && IntStream.range(slots.getStart(), slots.getEnd())
+                .anyMatch(slot -> partitionIdBySlot[slot] != partitionId)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns those of {@code candidates} that come from {@code partitionId}. */

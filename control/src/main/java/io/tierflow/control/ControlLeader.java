@@ -1,11 +1,11 @@
 package io.tierflow.control;
 
-import io.tierflow.control.backup.CutScheduler;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.control.backup.BackupCoordinator;
 import io.tierflow.control.backup.CoordinatorContext;
+import io.tierflow.control.backup.CutScheduler;
 import io.tierflow.control.backup.RestoreCoordinator;
 import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.history.EventRetention;

@@ -1,16 +1,16 @@
 package io.tierflow.control;
 
-import io.tierflow.protocol.schema.CutNotice;
-import io.tierflow.protocol.CutNotices;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.CutNotices;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.CutNotice;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.InitClusterResponse;
 import io.tierflow.protocol.schema.LeaderHint;

@@ -1,11 +1,11 @@
 package io.tierflow.control;
 
-import io.tierflow.protocol.CutNotices;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.CutNotices;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;

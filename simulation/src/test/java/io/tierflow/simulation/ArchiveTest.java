@@ -13,6 +13,7 @@ import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.MoveReport;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedNetwork;
@@ -277,6 +278,41 @@ class ArchiveTest {
     archive.waitForPoint();
 
     assertThat(archive.getChain().getGapReason()).contains("lacked a slot move");
+  }
+
+  /** The move is recorded only after the cut, so the source's part has no mark of its loss. */
+  @Test
+  void restoredDiskThatLacksTheReleaseOfASlotStartsANewChain() {
+    Scenario scenario =
+        new Scenario(1, ClusterSettings.createDefault(3, 2).withReplicationFactor(1));
+    BackupSchedule.Builder schedule = ArchiveScenario.createSchedule();
+    schedule.getArchiveBuilder().setIntervalMillis(3_000);
+    ArchiveScenario archive = new ArchiveScenario(scenario).startArchive(schedule);
+    Machine source = scenario.getLeader(2);
+    MachineDisk copy = source.getDisk().createCopy();
+    long sequence = archive.getChain().getSequence();
+    boolean[] hasAcquired = {false};
+    SimulatedNetwork.Filter loss =
+        scenario.dropMessages(envelope -> {
+          boolean reportsAcquisition =
+              envelope.getControl().getHeartbeat().getReportsList().stream()
+                  .flatMap(report -> report.getReport().getMovesList().stream())
+                  .anyMatch(move -> move.getStep() == MoveReport.Step.ACQUIRED);
+          hasAcquired[0] |= reportsAcquisition;
+          return reportsAcquisition;
+        });
+    scenario.startResize(1);
+    scenario.cluster.waitUntil("an acquisition", () -> hasAcquired[0], Scenario.TIMEOUT);
+
+    restoreDisk(scenario, source, copy);
+    scenario.cluster.waitUntil(
+        "the cut", () -> archive.getChain().getCutCheckpoint() != 0, Scenario.TIMEOUT);
+    scenario.runForMillis(200);
+    assertThat(archive.getChain().getSequence()).isEqualTo(sequence);
+    scenario.network.removeFilter(loss);
+    scenario.runForMillis(2_000);
+
+    assertThat(archive.getChain().getGapReason()).contains("lacks the release of a slot");
   }
 
   @Test

@@ -26,9 +26,11 @@ import io.tierflow.simulation.invariant.Violation;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -49,9 +51,19 @@ class RandomStoreFaultTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    new SeedRunner(seed -> new Run(seed).runToEnd())
+    runSeeds("1-32", false);
+  }
+
+  /** A standby may have checked or loaded the object already, and a backup may be its base. */
+  @Test
+  void passesSeedsWithDamageToAnExistingObject() {
+    runSeeds("1-12", true);
+  }
+
+  private static void runSeeds(String defaultSeeds, boolean damagesExistingObject) {
+    new SeedRunner(seed -> new Run(seed, damagesExistingObject).runToEnd())
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-32")),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", defaultSeeds)),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 
@@ -62,13 +74,15 @@ class RandomStoreFaultTest {
     final SimulatedArchive primaryStore;
     final SimulatedArchive standbyStore;
     final long instanceKey;
+    final boolean damagesExistingObject;
     final NavigableMap<Long, Integer> valueByAcknowledgementMillis = new TreeMap<>();
     final List<String> steps = new ArrayList<>();
     long lastAcknowledgedCallNanos;
     String damagedName = "";
     boolean hasLeftStore;
 
-    Run(long seed) {
+    Run(long seed, boolean damagesExistingObject) {
+      this.damagesExistingObject = damagesExistingObject;
       scenario = new Scenario(seed, ClusterSettings.createDefault(1, 2).withReplicationFactor(1));
       random = scenario.scheduler.getRandom().split();
       archive = new ArchiveScenario(scenario);
@@ -112,7 +126,8 @@ class RandomStoreFaultTest {
 
     private void runSteps(int count) {
       for (int index = 0; index < count && !archive.backups.hasBegunFinish(); index++) {
-        steps.add(runStep());
+        boolean isDamage = damagesExistingObject && damagedName.isEmpty() && random.nextInt(4) == 0;
+        steps.add(isDamage ? damageExistingObject() : runStep());
         runUntilFinish(Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 40_000 : 4_000)));
       }
     }
@@ -204,9 +219,37 @@ class RandomStoreFaultTest {
       if (!damagedName.isEmpty() || findName.get().isEmpty()) {
         return "no damage";
       }
-      damagedName = findName.get().orElseThrow();
+      return damageObject(findName.get().orElseThrow());
+    }
+
+    /** Takes any object, or the one that the standby reads a second time next, after its check. */
+    private String damageExistingObject() {
+      List<String> candidates = new ArrayList<>();
       if (random.nextBoolean()) {
-        contents.remove(damagedName);
+        Set<String> readNames = new HashSet<>();
+        standbyStore.failCalls(name -> {
+          boolean isLoad = name.endsWith("-log") && !readNames.add(name);
+          if (isLoad && primaryStore.getContents().containsKey(name)) {
+            candidates.add(name);
+          }
+          return isLoad;
+        });
+        runUntilFinish(Duration.ofSeconds(3));
+        standbyStore.failCalls(_ -> false);
+      } else {
+        candidates.addAll(primaryStore.getContents().keySet());
+      }
+      candidates.retainAll(primaryStore.getContents().keySet());
+      candidates.removeIf(name -> name.endsWith("/fence"));
+      return candidates.isEmpty()
+          ? "no damage"
+          : damageObject(candidates.get(random.nextInt(candidates.size())));
+    }
+
+    private String damageObject(String name) {
+      damagedName = name;
+      if (random.nextBoolean()) {
+        primaryStore.getContents().remove(damagedName);
       } else {
         archive.damageObject(damagedName::equals);
       }

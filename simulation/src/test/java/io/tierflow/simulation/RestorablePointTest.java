@@ -18,7 +18,6 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.protocol.schema.VersionRange;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.BackupSettings;
+import io.tierflow.protocol.schema.Restore;
 import io.tierflow.protocol.schema.Standby;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.cluster.ClusterSettings;
@@ -12,6 +13,7 @@ import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -139,7 +141,6 @@ class StandbyDamageTest {
 
   /** Other partitions have passed the object, and no backup follows it. */
   @Test
-  @ExpectedFailure(message = "a promotion ends")
   void failoverEndsIfAnObjectIsDamagedBetweenItsCheckAndItsLoad() {
     delayPartitions();
     ArchiveTest.writeValues(archive, instanceKey, 2, 2);
@@ -150,7 +151,57 @@ class StandbyDamageTest {
 
     archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
 
-    assertThat(readValue(archive.backups, instanceKey)).isPositive();
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  @Test
+  void failoverThatGoesBackKeepsALaterDeployment() {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    archive.waitForPoint();
+    scenario.runForMillis(1_000);
+    archive.damageObject(ArchiveTest.LOG_OBJECTS);
+    deployVersion();
+    int deploymentCount = archive.waitForPoint().getDeploymentCount();
+    scenario.runForMillis(1_000);
+    standbyStore.failCalls(_ -> false);
+    archive.stopPrimary();
+
+    Restore restore = archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+
+    assertThat(restore.getDeploymentCount()).isEqualTo(deploymentCount - 1);
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+    assertThat(archive.backups.deployRegister("third").getResources(0).getProcesses(0).getVersion())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void failoverEndsOnceTheOperatorDeletesAnUnreadableObject() {
+    writeUnreadableValue(2, "-log");
+    archive.stopPrimary();
+    archive.startPromotion(Standby.Promotion.PRIMARY_STOPPED);
+    archive.backups.getCluster().runFor(Duration.ofSeconds(40));
+    assertThat(ArchiveTest.describeOperations(archive.backups)).contains("Delete that file");
+
+    NavigableMap<String, byte[]> contents = standbyStore.getContents();
+    contents.remove(
+        contents.descendingKeySet().stream()
+            .filter(ArchiveTest.LOG_OBJECTS)
+            .findFirst()
+            .orElseThrow());
+    standbyStore.failCalls(_ -> false);
+    archive.waitForPromotion();
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "a promotion ends")
+  void failoverEndsAlthoughAnObjectStaysUnreadable() {
+    writeUnreadableValue(2, "-log");
+    archive.stopPrimary();
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tierflow.control.backup;
 
-import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
@@ -10,6 +9,7 @@ import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.archive.schema.PartitionBackup;
 import io.tierflow.archive.schema.StoredObject;
+import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Fencing;
@@ -310,6 +310,11 @@ final class ArchiveRun {
     ArchiveRecord record = createRecord(current, headers);
     if (last != null && !continuesAllSlots(last, current, record)) {
       onGap.accept("the log of a partition with slots is missing");
+      return;
+    }
+    if (last != null && Manifests.hasOutdatedOwner(record.getCut())) {
+      // The new owner's log continues from entries that the former one has lost.
+      onGap.accept("a log lacks the release of a slot, so a disk was restored");
       return;
     }
     storeRecord(current, record);

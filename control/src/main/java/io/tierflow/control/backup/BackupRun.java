@@ -1,6 +1,5 @@
 package io.tierflow.control.backup;
 
-import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,6 +11,7 @@ import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.Manifests;
 import io.tierflow.archive.schema.ArchiveRecord;
 import io.tierflow.archive.schema.BackupManifest;
+import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.ArchiveState;
@@ -78,7 +78,10 @@ final class BackupRun {
       Set<Integer> awaitedPartitionIds) {}
 
   BackupRun(
-      CoordinatorContext context, CutScheduler cuts, Consumer<BackupManifest> onCompleted, Consumer<String> onFailed) {
+      CoordinatorContext context,
+      CutScheduler cuts,
+      Consumer<BackupManifest> onCompleted,
+      Consumer<String> onFailed) {
     this.cuts = cuts;
     this.context = context;
     this.onCompleted = onCompleted;

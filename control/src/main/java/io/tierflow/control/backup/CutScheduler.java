@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Announces each cut of a backup or the archive ahead of time, so that the partitions stop adding to
- * it before any has ended it. The cut then has every write that was answered before one of its own
- * writes was sent. See {@link CutNotices}.
+ * Announces each cut of a backup or the archive ahead of time, so that the partitions stop adding
+ * to it before any has ended it. The cut then has every write that was answered before one of its
+ * own writes was sent. See {@link CutNotices}.
  */
 public final class CutScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CutScheduler.class);

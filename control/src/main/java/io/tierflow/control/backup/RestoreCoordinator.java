@@ -315,8 +315,11 @@ public final class RestoreCoordinator {
     Restore restore = getRestore();
     requireNonNull(deploymentImport).advanceImport(restore);
     RestoreReport slowest = findSlowestReport();
+    // A standby that has gone back keeps its later deployments. Its instances may need definitions
+    // that a later reclamation has removed.
     boolean isLoaded =
-        deployments.getEntryCount() == restore.getDeploymentCount()
+        deployments.getEntryCount() >= restore.getDeploymentCount()
+            && deployments.getLastRemovalSequence() <= restore.getDeploymentCount()
             && slowest.getHasBase()
             && slowest.getSequence() == restore.getLastSequence();
     if (follower != null) {

@@ -3,8 +3,10 @@ package io.tierflow.control.backup;
 import io.tierflow.archive.ArchiveAccess.Purpose;
 import io.tierflow.archive.ArchiveClient;
 import io.tierflow.archive.ArchiveFiles;
+import io.tierflow.archive.BackupFiles;
 import io.tierflow.archive.BackupId;
 import io.tierflow.archive.BackupRepository;
+import io.tierflow.archive.DataFiles;
 import io.tierflow.archive.DeploymentObject;
 import io.tierflow.archive.InvalidBackupException;
 import io.tierflow.archive.Manifests;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,8 @@ final class StandbyFollower {
 
   /** Why the point does not advance. */
   private String obstacle = "";
+
+  private boolean isObstacleUnreadable;
 
   /** Why the last backup that led past the obstacle has not replaced the point yet. */
   private String baseObstacle = "";
@@ -134,7 +139,10 @@ final class StandbyFollower {
             obstacle,
             baseObstacle,
             archive.getFailure(),
-            promotion.describeWait())
+            promotion.describeWait(),
+            isObstacleUnreadable && promotion.isPrimaryStopped()
+                ? "the store may still have the file. Delete that file to give up the work from it on"
+                : "")
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("; "));
   }
@@ -187,15 +195,26 @@ final class StandbyFollower {
                 (hasAdvanced, blockedSequence, isUnreadable) ->
                     passObstacle(
                         progress,
-                        Math.min(stuckSequence, blockedSequence),
+                        stuckSequence,
+                        blockedSequence,
                         hasAdvanced,
                         // A promotion does not give up work that the store may still have.
                         isLastRead && !isUnreadable && !progress.scan().hasFailedRead())));
   }
 
-  /** Ends the read, unless a backup leads past the record {@code unloadableSequence}. */
+  /**
+   * Ends the read, unless a backup replaces the point.
+   *
+   * @param stuckSequence the record that a partition cannot load, or {@link Long#MAX_VALUE}
+   * @param blockedSequence the same for a record after the point
+   */
   private void passObstacle(
-      Progress progress, long unloadableSequence, boolean hasAdvanced, boolean isLastRead) {
+      Progress progress,
+      long stuckSequence,
+      long blockedSequence,
+      boolean hasAdvanced,
+      boolean isLastRead) {
+    long unloadableSequence = Math.min(stuckSequence, blockedSequence);
     BackupManifest base = progress.search().base();
     boolean isBaseTooNew =
         base != null && base.getFeatureLevel() > state.getHeader().getFeatureLevel();
@@ -204,10 +223,20 @@ final class StandbyFollower {
             || isBaseTooNew
             || (needsUpgrade && !progress.hasSearched() && !hasAdvanced);
     boolean isEnd = isLastRead && !hasAdvanced;
-    if (base != null && !isBaseTooNew && leadsPast(base, unloadableSequence)) {
-      checkBase(base, isEnd);
-      return;
+    if (base == null || isBaseTooNew) {
+      waitForBackup(progress, unloadableSequence, isEnd);
+    } else if (leadsPast(base, unloadableSequence)) {
+      checkBase(base, () -> replaceBase(base, isEnd));
+    } else if (stuckSequence != Long.MAX_VALUE
+        && promotion.isPrimaryStopped()
+        && progress.search().readFailure().isEmpty()) {
+      rewindIfDamaged(base, stuckSequence);
+    } else {
+      waitForBackup(progress, unloadableSequence, isEnd);
     }
+  }
+
+  private void waitForBackup(Progress progress, long unloadableSequence, boolean isEnd) {
     String readFailure = progress.search().readFailure();
     boolean needsUnreadableBase = unloadableSequence != Long.MAX_VALUE && !readFailure.isEmpty();
     if (needsUnreadableBase) {
@@ -276,6 +305,7 @@ final class StandbyFollower {
               String cause = problem.isEmpty() ? scan.obstacle() : problem;
               obstacle =
                   cause.isEmpty() ? "" : cause + ", so the standby waits for the next backup";
+              isObstacleUnreadable = isUnreadable;
               ArchiveRecord last =
                   scan.records().reversed().stream()
                       .filter(record ->
@@ -294,8 +324,7 @@ final class StandbyFollower {
   }
 
   /** Reads all of {@code base}, because the partitions delete their state for it. */
-  private void checkBase(BackupManifest base, boolean isEndOtherwise) {
-    Restore restore = getRestore();
+  private void checkBase(BackupManifest base, Runnable onIntact) {
     List<ArchiveClient.Action> reads =
         Manifests.listObjects(base).stream()
             .<ArchiveClient.Action>map(
@@ -307,16 +336,62 @@ final class StandbyFollower {
             reads,
             (problem, intactCount, _) -> {
               if (problem.isEmpty()) {
-                archive.callUntilAnswered(
-                    repository -> readReplacement(repository, restore, base),
-                    replacement -> replacePoint(replacement, isEndOtherwise),
-                    this::rejectBase);
+                onIntact.run();
               } else {
                 failedReadByBackup.put(base.getId(), reads.get(intactCount));
                 rejectBase(problem);
               }
             })
         .startReads();
+  }
+
+  private void replaceBase(BackupManifest base, boolean isEndOtherwise) {
+    Restore restore = getRestore();
+    archive.callUntilAnswered(
+        repository -> readReplacement(repository, restore, base),
+        replacement -> replacePoint(replacement, isEndOtherwise),
+        this::rejectBase);
+  }
+
+  /**
+   * Some partitions may have passed a file that another cannot load, and no backup will follow. So
+   * all load {@code base} again, and the point then advances up to that file. This node's own read
+   * must find it invalid: a node without the location must not cost the others their state.
+   */
+  private void rewindIfDamaged(BackupManifest base, long stuckSequence) {
+    Restore restore = getRestore();
+    List<ArchiveClient.Action> reads = new ArrayList<>();
+    if (stuckSequence <= restore.getFirstSequence()) {
+      reads.add(repository -> {
+        BackupFiles files = repository.getBackup(restore.getBackupId());
+        verifyObjects(files, files.readManifest());
+      });
+    }
+    LongStream.rangeClosed(
+            Math.max(stuckSequence, restore.getFirstSequence()), restore.getLastSequence())
+        .forEach(sequence ->
+            reads.add(repository -> {
+              ArchiveFiles files = repository.getArchive(primaryId);
+              verifyObjects(files, files.readRecord(sequence).getCut());
+            }));
+    new FileCheck(
+            archive,
+            reads,
+            (problem, _, isUnreadable) -> {
+              if (problem.isEmpty() || isUnreadable) {
+                endRead(false);
+              } else {
+                checkBase(base, () -> reloadPoint(new RestorePoint(base, null)));
+              }
+            })
+        .startReads();
+  }
+
+  /** Blocks. */
+  private static void verifyObjects(DataFiles files, BackupManifest cut) throws IOException {
+    for (StoredObject object : Manifests.listObjects(cut)) {
+      files.verifyObject(object);
+    }
   }
 
   private void rejectBase(String problem) {
@@ -349,7 +424,11 @@ final class StandbyFollower {
       endRead(isEndOtherwise);
       return;
     }
-    Restore.Builder restore = replacement.point().copyTo(state.editHeader().getRestoreBuilder());
+    reloadPoint(replacement.point());
+  }
+
+  private void reloadPoint(RestorePoint point) {
+    Restore.Builder restore = point.copyTo(state.editHeader().getRestoreBuilder());
     restore.setBaseNumber(restore.getBaseNumber() + 1).getStandbyBuilder().clearLoadedMillis();
     onBaseReplaced.run();
     context.proposeChanges();

@@ -267,7 +267,9 @@ public final class NodeCore implements Network.Listener {
     gateway.setLeaseCheck(lease::isValid);
     replicaLoops
         .getLoops()
-        .forEach(loop -> loop.getPartitions().setArchiveAccess(archives, lease::isValid, control.getCutNotices()));
+        .forEach(loop ->
+            loop.getPartitions()
+                .setArchiveAccess(archives, lease::isValid, control.getCutNotices()));
   }
 
   /** {@code listener} receives each version once it is stored. */

@@ -75,7 +75,11 @@ public final class CommitPipeline {
     this.counters = counters;
     this.leader = leader;
     this.queuedCommandCount = queuedCommandCount;
-    cutPauses = new CutPauses(environment.cutNotices, counters.causalContext.getCheckpoint(), environment.context.loop().getMonotonicNanos());
+    cutPauses =
+        new CutPauses(
+            environment.cutNotices,
+            counters.causalContext.getCheckpoint(),
+            environment.context.loop().getMonotonicNanos());
   }
 
   /** Returns the next entry, which will be proposed without a further call. */
@@ -197,7 +201,9 @@ public final class CommitPipeline {
     session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
   }
 
-  /** Returns whether the next entry must wait. A higher checkpoint requests a proposal by itself. */
+  /**
+   * Returns whether the next entry must wait. A higher checkpoint requests a proposal by itself.
+   */
   private boolean waitForCut() {
     if (pauseTimer != null) {
       pauseTimer.cancel();
@@ -218,7 +224,9 @@ public final class CommitPipeline {
     return true;
   }
 
-  /** A key that an effect exposes must never be generated again, even if nothing else is written. */
+  /**
+   * A key that an effect exposes must never be generated again, even if nothing else is written.
+   */
   private boolean needsEntry() {
     return !entry.isEmpty()
         || headerWriteRequested

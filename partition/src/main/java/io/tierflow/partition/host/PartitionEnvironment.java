@@ -1,11 +1,11 @@
 package io.tierflow.partition.host;
 
-import io.tierflow.protocol.CutNotices;
 import io.tierflow.archive.ArchiveAccess;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.partition.index.IndexTracker;
+import io.tierflow.protocol.CutNotices;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
