@@ -19,7 +19,7 @@ A restore cannot repair it either: the logs of the two orders of those writes ar
 
 **Its gaps.** A second reader saw that an answer may wait for a bounded time, and that a cut can be abandoned. The third row also confuses calendar clocks with monotonic ones, whose offset a round trip bounds.
 
-**Fix.** From feature level 5, [each cut is announced](../ordered-cuts.md). Partitions propose nothing from a time before the cut until they learn of its end, and the control leader uses only a cut whose pause all have confirmed.
+**Fix.** From feature level 5, [each cut is announced](../ordered-cuts.md). Partitions run no command from a time before the cut until they learn of its end, and the control leader uses only a cut whose pause all have confirmed.
 
 **Cost.** One pause of about a control commit per cut; the design has the figures. A change of a partition's leader during a cut replaces that cut.
 

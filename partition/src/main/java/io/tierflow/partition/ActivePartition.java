@@ -143,6 +143,7 @@ final class ActivePartition {
   }
 
   void onMessage(int fromNodeId, Envelope envelope) {
+    endAnnouncedCut(envelope.getCheckpoint());
     if (state.counters.causalContext.mergeEnvelope(envelope)) {
       state.pipeline.requestHeaderWrite();
     }
@@ -165,11 +166,18 @@ final class ActivePartition {
     }
   }
 
+  private void endAnnouncedCut(long nextCheckpoint) {
+    if (state.pipeline.endAnnouncedCut(nextCheckpoint)) {
+      state.scheduler.requestRun();
+    }
+  }
+
   int getQueuedCommandCount() {
     return state.scheduler.getCommandCount();
   }
 
   void onMetadataChanged() {
+    endAnnouncedCut(state.environment.metadata.getCheckpoint());
     if (state.counters.causalContext.mergeMetadata(state.environment.metadata)) {
       state.pipeline.requestHeaderWrite();
     }

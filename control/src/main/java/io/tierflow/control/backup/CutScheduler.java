@@ -103,7 +103,7 @@ public final class CutScheduler {
       if (announced == null || confirmedIds.contains(partitionId)) {
         return true;
       }
-      // No lead helps a new leader, which cannot know when its predecessor proposed.
+      // No lead helps a new leader, which cannot know when its predecessor last ran commands.
       if (!hasRaisedLead
           && announced.termByPartition.getOrDefault(partitionId, 0L) == report.getTerm()) {
         hasRaisedLead = true;

@@ -139,6 +139,10 @@ public final class CommandScheduler {
       return;
     }
     runStartNanos = loop.getMonotonicNanos();
+    // No request arrives during a run. After the pause's timeout, a tick requests the next one.
+    if (!pipeline.cutPauses.tryBeginRun(runStartNanos)) {
+      return;
+    }
     long deadlineNanos = runStartNanos + MAX_RUN_NANOS;
     runWork = 0;
     while (pipeline.ensureCapacity()) {

@@ -61,9 +61,6 @@ public final class CommitPipeline {
   private long lastProposalNanos;
   private EventLoop.@Nullable Timer holdTimer;
 
-  /** Set while the pending batch waits for the end of a cut. */
-  private EventLoop.@Nullable Timer pauseTimer;
-
   public CommitPipeline(
       PartitionEnvironment environment,
       LeaderSession session,
@@ -78,7 +75,7 @@ public final class CommitPipeline {
     cutPauses =
         new CutPauses(
             environment.cutNotices,
-            counters.causalContext.getCheckpoint(),
+            counters.causalContext,
             environment.context.loop().getMonotonicNanos());
   }
 
@@ -148,7 +145,6 @@ public final class CommitPipeline {
     }
     // A partition without unapplied entries never waits, so a stalled one cannot stop the others.
     return session.isAcceptingProposals()
-        && entry.getSizeBytes() < Limits.BATCH_BYTES
         && unappliedBytes < MAX_UNAPPLIED_BYTES
         && (unappliedBytes == 0 || environment.unappliedBytes < MAX_UNAPPLIED_BYTES_PER_LOOP);
   }
@@ -163,6 +159,19 @@ public final class CommitPipeline {
   private void addUnappliedBytes(long byteCount) {
     unappliedBytes += byteCount;
     environment.unappliedBytes += byteCount;
+  }
+
+  /**
+   * Precedes the merge of {@code nextCheckpoint}. Returns whether that ends an announced cut, which
+   * then gets the pending batch too, since that has events of its checkpoint.
+   */
+  public boolean endAnnouncedCut(long nextCheckpoint) {
+    if (nextCheckpoint <= counters.causalContext.getCheckpoint()
+        || !cutPauses.confirmCuts(nextCheckpoint)) {
+      return false;
+    }
+    proposeWithoutDelay();
+    return true;
   }
 
   public boolean hasPendingBatch() {
@@ -189,7 +198,7 @@ public final class CommitPipeline {
       holdTimer.cancel();
       holdTimer = null;
     }
-    if (!hasPendingBatch() || !session.isAcceptingProposals() || waitForCut()) {
+    if (!hasPendingBatch() || !session.isAcceptingProposals()) {
       return;
     }
     MutationBatch mutations = proposeEntry();
@@ -201,38 +210,6 @@ public final class CommitPipeline {
     session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
   }
 
-  /**
-   * Returns whether the next entry must wait. A higher checkpoint requests a proposal by itself.
-   */
-  private boolean waitForCut() {
-    if (pauseTimer != null) {
-      pauseTimer.cancel();
-      pauseTimer = null;
-    }
-    if (!needsEntry()) {
-      return false;
-    }
-    EventLoop loop = environment.context.loop();
-    long nowNanos = loop.getMonotonicNanos();
-    long checkpoint = counters.causalContext.getCheckpoint();
-    long pauseNanos = cutPauses.computePauseNanos(checkpoint, nowNanos);
-    if (pauseNanos == 0) {
-      cutPauses.recordEntry(checkpoint, nowNanos);
-      return false;
-    }
-    pauseTimer = loop.schedule(pauseNanos, environment.proposalTrigger::requestRun);
-    return true;
-  }
-
-  /**
-   * A key that an effect exposes must never be generated again, even if nothing else is written.
-   */
-  private boolean needsEntry() {
-    return !entry.isEmpty()
-        || headerWriteRequested
-        || counters.nextKeyCounter != proposedHeader.getNextKeyCounter();
-  }
-
   public void runAppliedActions() {
     releaseEntries(session.getAppliedIndex());
     while (!applyWaiters.isEmpty()
@@ -242,7 +219,10 @@ public final class CommitPipeline {
   }
 
   private MutationBatch proposeEntry() {
-    if (!needsEntry()) {
+    // A key that an effect exposes must never be generated again, even if nothing else was written.
+    if (entry.isEmpty()
+        && !headerWriteRequested
+        && counters.nextKeyCounter == proposedHeader.getNextKeyCounter()) {
       return MutationBatch.getDefaultInstance();
     }
     headerWriteRequested = false;

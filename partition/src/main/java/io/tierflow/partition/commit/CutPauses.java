@@ -1,5 +1,6 @@
 package io.tierflow.partition.commit;
 
+import io.tierflow.protocol.CausalContext;
 import io.tierflow.protocol.CutNotices;
 import io.tierflow.protocol.schema.CutNotice;
 import java.util.List;
@@ -7,25 +8,25 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Keeps a leader from adding to an announced cut once another partition may have ended it. A client
- * could otherwise get an answer from after the cut, and make its next write inside it. The pause
- * has a timeout, so the control leader uses only a cut that all partitions confirm.
+ * Keeps a leader from running commands in an announced cut once another partition may have ended
+ * it. A client could otherwise get an answer from after the cut, and make its next write inside it.
+ * The pause has a timeout, so the control leader uses only a cut that all partitions confirm.
  */
 public final class CutPauses {
   /** More than the cuts within a backup's timeout. */
   private static final int MAX_CONFIRMATION_COUNT = 256;
 
   private final CutNotices notices;
+  private final CausalContext causalContext;
   private final NavigableMap<Long, Long> noticeTermByCheckpoint = new TreeMap<>();
-  private long lastEntryCheckpoint;
 
-  /** The start of the term stands in for the entries of earlier leaders. */
-  private long lastEntryNanos;
+  /** The start of the term stands in for the commands of earlier leaders. */
+  private long lastRunNanos;
 
-  CutPauses(CutNotices notices, long checkpoint, long nowNanos) {
+  CutPauses(CutNotices notices, CausalContext causalContext, long nowNanos) {
     this.notices = notices;
-    lastEntryCheckpoint = checkpoint;
-    lastEntryNanos = nowNanos;
+    this.causalContext = causalContext;
+    lastRunNanos = nowNanos;
   }
 
   /** Returns the term of the notice whose pause the cut of {@code checkpoint} has kept, or 0. */
@@ -33,35 +34,38 @@ public final class CutPauses {
     return noticeTermByCheckpoint.getOrDefault(checkpoint, 0L);
   }
 
-  /** Returns for how long an entry with {@code checkpoint} must still wait, or 0. */
-  long computePauseNanos(long checkpoint, long nowNanos) {
+  /** Returns whether the commands that have arrived until {@code nowNanos} may run. */
+  public boolean tryBeginRun(long nowNanos) {
     List<CutNotice> current = notices.getNotices();
     for (int index = 0; index < current.size(); index++) {
       CutNotice notice = current.get(index);
-      if (checkpoint <= notice.getCheckpoint()
+      if (canConfirm(notice)
           && nowNanos >= notice.getPauseNanos()
-          && nowNanos < notice.getResumeNanos()
-          && lastEntryNanos < notice.getPauseNanos()) {
-        return notice.getResumeNanos() - nowNanos;
+          && nowNanos < notice.getResumeNanos()) {
+        return false;
       }
     }
-    return 0;
+    lastRunNanos = nowNanos;
+    return true;
   }
 
-  void recordEntry(long checkpoint, long nowNanos) {
-    if (checkpoint > lastEntryCheckpoint) {
-      for (CutNotice notice : notices.getNotices()) {
-        if (lastEntryCheckpoint <= notice.getCheckpoint()
-            && notice.getCheckpoint() < checkpoint
-            && lastEntryNanos < notice.getPauseNanos()) {
-          noticeTermByCheckpoint.put(notice.getCheckpoint(), notice.getTerm());
-        }
-      }
-      while (noticeTermByCheckpoint.size() > MAX_CONFIRMATION_COUNT) {
-        noticeTermByCheckpoint.pollFirstEntry();
+  /** Precedes the rise to {@code nextCheckpoint}. Returns whether that ends an announced cut. */
+  boolean confirmCuts(long nextCheckpoint) {
+    boolean hasConfirmed = false;
+    for (CutNotice notice : notices.getNotices()) {
+      if (notice.getCheckpoint() < nextCheckpoint && canConfirm(notice)) {
+        noticeTermByCheckpoint.put(notice.getCheckpoint(), notice.getTerm());
+        hasConfirmed = true;
       }
     }
-    lastEntryCheckpoint = checkpoint;
-    lastEntryNanos = nowNanos;
+    while (noticeTermByCheckpoint.size() > MAX_CONFIRMATION_COUNT) {
+      noticeTermByCheckpoint.pollFirstEntry();
+    }
+    return hasConfirmed;
+  }
+
+  private boolean canConfirm(CutNotice notice) {
+    return causalContext.getCheckpoint() <= notice.getCheckpoint()
+        && lastRunNanos < notice.getPauseNanos();
   }
 }

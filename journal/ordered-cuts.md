@@ -1,0 +1,29 @@
+# Cuts in the order of clients' writes
+
+## Problem
+
+A [checkpoint](checkpoint-number.md) orders what travels between nodes, and clients carry none. With a link that was 0.2 s late, [a point had a client's later write without its earlier one](bugs/point-has-later-write-without-earlier.md).
+A cut needs one instant T: nothing that arrives after T is in it, and nothing outside it is answered before T.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hold the answers from after the cut until all partitions have ended it, with a timeout | Not built. Each second all answers wait for the slowest node, or beside a slow link the archive has no points |
+| Check afterwards whether any two writes can be out of order | Not built. Under load they always can |
+| Each partition raises its own number at T | Not built. It saves the wait for the control group's commit, but the lease and the events' lineage assume that no number precedes its metadata |
+| Announce T, and hold proposals from then until the next number arrives | Built first. Commands still ran in the pause, so their events had the cut's checkpoint and their entry the next one. After a restore, a consumer would have kept events of lost work |
+| **Announce T, and hold commands** | Chosen. The pending batch is proposed before the number rises, so it stays in the cut with its events |
+
+## Rules
+
+1. Each heartbeat has its node's monotonic time. That time has passed when the heartbeat arrives, so the control leader has a lower bound of each node's clock. It keeps the best one, less 0.1% of its age.
+2. A notice gives each node that bound for T, one tick ahead. The control leader raises the checkpoint no earlier than T, and defers its routine raises meanwhile.
+3. A partition runs no command from the bound until it has the next number, or until a timeout. A slow node thus pauses earlier and longer, and no other waits for it.
+4. A partition confirms the cut if it has run none after the bound, and has led since before it. A cut without all confirmations is replaced, and unless a leader has changed, the lead and the timeout double.
+
+A lost notice or a timeout therefore costs a point, and never its order. Only the rate of the clocks is assumed. The routine raises are no points, and stay unannounced.
+
+## Cost
+
+COST
