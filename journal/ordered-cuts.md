@@ -26,4 +26,4 @@ A lost notice or a timeout therefore costs a point, and never its order. Only th
 
 ## Cost
 
-COST
+Each heartbeat grows by 20 bytes, and each cut sends one notice per node. A run of commands reads one volatile field. Each partition pauses once per cut, for about one commit of the control group.

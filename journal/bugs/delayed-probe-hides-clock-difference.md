@@ -21,5 +21,6 @@ The time in both partitions' queues is left out of the round trip. Otherwise a q
 **Cost.** 8 bytes per report, and one reading of the monotonic clock per command between slots. While clocks differ, a link with a lasting round trip of over 2 s stops its waits.
 
 **Open.** For up to 6 s after the times begin to differ, and while the control group is down, the flag is old. Level 4 has no probes.
+The guarantee briefly made that an exception, and has the unconditional bound of 0.4.0 again: the case is a bug. A second reader found no fix that ends it. Accepting a slow probe only after a recent agreement would stop deliveries over a slow link while the control group is down, and still miss a difference that the same delay hides from the control leader.
 
 **Tests.** `CommittedTimeTest.delayedProbeDoesNotHideADifferenceOfTheClocks`, `HeldEffectSimulationTest.metadataShowsADifferenceBetweenTwoPartitionsClocks`. `differenceThatTheClusterHasNotSeenChangesNoResult` is expected to fail.
