@@ -144,3 +144,21 @@ The copy also confirms the time and the disk after an upgrade, runs the demoted 
 
 At `b87142228`, 126 of its 131 scripts passed at first, with ten at a time on a busy machine. Three failed in their set-up, and passed when they ran again. `restart-after-wipe-stops-group` and `stop-ends-node-sdk-stream` show known issues,
 and so does the original of the demoted replica's case, on three nodes.
+
+## 0.5.0
+
+First results, at `2664b9ff0`, after the changes to the write path:
+
+| Tests | Seeds | Result |
+| --- | --- | --- |
+| `RandomSimulationTest` | 10,001 to 13,000 | No failure |
+| The other 15 classes with seeds | 201 to 264 each | Three failures, all in `RepairSimulationTest` |
+
+| Test and seed | Cause |
+| --- | --- |
+| `passesSeeds` 242 | A hot slot moves at a quarter of the seed's 20,000 bytes/s, which takes about 450 s of the allowed 120 s |
+| `continuesAfterARestore` 215 | The load of small objects from the slowest store takes 251 s of the allowed 200 s, as for seeds 20 and 44 before |
+| `continuesAfterAPromotion` 258 | The workload writes more during one upload than the seed's log keeps, so every chain gets the documented gap |
+
+For the diagnosis, the first two ran once with a timeout of 900 s, and passed every check. The tests' timeouts are unchanged.
+I first took the 5,000 bytes/s of seed 242 for a report of congestion that had stuck on an idle cluster. It is the fixed rate of the moves that relieve a hot partition.
