@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(40)
 class ConnectionLimiterTest {
+  private static final InetAddress OTHER_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
+
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final BlockingQueue<HttpCall> calls = new LinkedBlockingQueue<>();
@@ -67,8 +69,53 @@ class ConnectionLimiterTest {
     }
   }
 
+  @Test
+  void busyConnectionsOfOneAddressLockNoOtherAddressOut() throws Exception {
+    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limiter);
+    try (Socket oldest = openSocket();
+        Socket remaining = openSocket()) {
+      sendRequest(oldest);
+      HttpCall remainingCall = sendRequest(remaining);
+
+      try (Socket other = openSocket(OTHER_ADDRESS)) {
+        assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+        HttpCall otherCall = sendRequest(other);
+        for (InetAddress address : List.of(InetAddress.getLoopbackAddress(), OTHER_ADDRESS)) {
+          try (Socket refused = openSocket(address)) {
+            assertThat(refused.getInputStream().read()).isEqualTo(-1);
+          }
+        }
+        otherCall.respondWithProblem(404, "NOT_FOUND", "");
+        assertThat(other.getInputStream().read()).isEqualTo('H');
+      }
+      remainingCall.respondWithProblem(404, "NOT_FOUND", "");
+      assertThat(remaining.getInputStream().read()).isEqualTo('H');
+    }
+  }
+
+  @Test
+  void anonymousConnectionsOfOneAddressReplaceOnlyEachOther() throws Exception {
+    server.bind(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), new ConnectionLimiter(10, 3));
+    try (Socket other = openSocket(OTHER_ADDRESS);
+        Socket first = openSocket();
+        Socket second = openSocket()) {
+      try (Socket _ = openSocket()) {
+        assertThat(first.getInputStream().read()).isEqualTo(-1);
+      }
+      for (Socket survivor : List.of(other, second)) {
+        sendRequest(survivor).respondWithProblem(404, "NOT_FOUND", "");
+        assertThat(survivor.getInputStream().read()).isEqualTo('H');
+      }
+    }
+  }
+
   private Socket openSocket() throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    return openSocket(InetAddress.getLoopbackAddress());
+  }
+
+  private Socket openSocket(InetAddress localAddress) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort(), localAddress, 0);
     socket.setSoTimeout(20_000);
     return socket;
   }

@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
 import io.tierflow.gateway.call.ClusterHealth;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,6 +14,8 @@ import java.util.function.Supplier;
 public final class ClientConnection {
   private static final AttributeKey<ClientConnection> KEY =
       AttributeKey.valueOf(ClientConnection.class, "connection");
+
+  final InetAddress address;
 
   private final Channel channel;
   private final Consumer<ClientConnection> authenticationListener;
@@ -26,6 +30,7 @@ public final class ClientConnection {
       Consumer<ClientConnection> authenticationListener,
       Supplier<ClusterHealth> healthSource) {
     this.channel = channel;
+    address = getAddress(channel);
     this.authenticationListener = authenticationListener;
     this.healthSource = healthSource;
   }
@@ -77,6 +82,10 @@ public final class ClientConnection {
    */
   public boolean isNodeIsolated() {
     return !healthSource.get().hasAnyEngine();
+  }
+
+  static InetAddress getAddress(Channel channel) {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
   }
 
   static ClientConnection attachTo(

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tierflow.gateway.call.ClusterHealth;
+import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
@@ -14,9 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits the connections of the gRPC and HTTP listeners together. At the limit, a new connection
- * replaces an idle one, so idle connections lock nobody out. It is refused only if the others have
- * calls in progress. Connections that have not presented a token have a lower limit, at which a new
- * one replaces the oldest. Thread-safe.
+ * replaces an idle one, or else one of an address that has more than its share, so neither idle
+ * connections nor one client lock anybody out. Connections that have not presented a token have a
+ * lower limit, at which a new one replaces the oldest of the address with the most. Thread-safe.
  */
 public final class ConnectionLimiter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
@@ -31,7 +32,8 @@ public final class ConnectionLimiter {
 
   // Guarded by this.
   private final SequencedSet<ClientConnection> connections = new LinkedHashSet<>();
-  private final SequencedSet<ClientConnection> anonymousConnections = new LinkedHashSet<>();
+  private final ConnectionsByAddress connectionsByAddress = new ConnectionsByAddress();
+  private final ConnectionsByAddress anonymousConnections = new ConnectionsByAddress();
   private long nextWarningNanos = System.nanoTime();
 
   public ConnectionLimiter(int maxCount, int maxAnonymousCount) {
@@ -72,39 +74,53 @@ public final class ConnectionLimiter {
     if (connections.size() >= maxCount) {
       logLimit();
       ClientConnection idle = findIdleConnection();
-      if (idle == null) {
+      if (!tryEvictConnection(
+          idle != null ? idle : findExcessConnection(ClientConnection.getAddress(channel)))) {
         return false;
       }
-      evictConnection(idle);
     }
-    if (anonymousConnections.size() >= maxAnonymousCount) {
-      ClientConnection oldest = anonymousConnections.getFirst();
-      if (!oldest.isClosable()) {
-        return false;
-      }
-      evictConnection(oldest);
+    if (anonymousConnections.getCount() >= maxAnonymousCount
+        && !tryEvictConnection(anonymousConnections.findOldestOfLargestGroup())) {
+      return false;
     }
     ClientConnection connection =
         ClientConnection.attachTo(channel, this::removeAnonymous, healthSource);
-    anonymousConnections.add(connection);
+    anonymousConnections.addConnection(connection);
+    connectionsByAddress.addConnection(connection);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> removeConnection(connection));
     return true;
   }
 
-  private void evictConnection(ClientConnection connection) {
-    connections.remove(connection);
-    removeAnonymous(connection);
+  private boolean tryEvictConnection(@Nullable ClientConnection connection) {
+    if (connection == null || !connection.isClosable()) {
+      return false;
+    }
+    removeConnection(connection);
     connection.closeChannel();
+    return true;
   }
 
   private synchronized void removeAnonymous(ClientConnection connection) {
-    anonymousConnections.remove(connection);
+    anonymousConnections.removeConnection(connection);
   }
 
   private synchronized void removeConnection(ClientConnection connection) {
     removeAnonymous(connection);
+    connectionsByAddress.removeConnection(connection);
     connections.remove(connection);
+  }
+
+  /**
+   * Returns a connection of an address that keeps at least as many as {@code newAddress} then has.
+   * Two addresses therefore never replace each other's connections in turn.
+   */
+  private @Nullable ClientConnection findExcessConnection(InetAddress newAddress) {
+    ClientConnection oldest = connectionsByAddress.findOldestOfLargestGroup();
+    int newCount = connectionsByAddress.getCount(newAddress) + 1;
+    return oldest != null && connectionsByAddress.getCount(oldest.address) > newCount
+        ? oldest
+        : null;
   }
 
   /** Returns the connection that has been idle for longest among those searched. */
@@ -127,7 +143,7 @@ public final class ConnectionLimiter {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       LOG.warn(
           "The limit of {} client connections, which follows from the descriptor limit (ulimit -n) and the heap, is reached."
-              + " A new connection replaces an idle one, or is closed if none is idle",
+              + " A new connection replaces an idle one or one of an address with more, or else is closed",
           maxCount);
     }
   }

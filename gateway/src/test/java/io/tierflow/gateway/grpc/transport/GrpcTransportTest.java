@@ -36,8 +36,12 @@ import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.routing.AdmissionGates;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -65,6 +69,8 @@ class GrpcTransportTest {
       createMethod("Hold", MethodType.UNARY);
   private static final MethodDescriptor<StringValue, StringValue> ECHO_STREAM =
       createMethod("EchoStream", MethodType.BIDI_STREAMING);
+  private static final MethodDescriptor<StringValue, StringValue> HOLD_STREAM =
+      createMethod("HoldStream", MethodType.BIDI_STREAMING);
 
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
@@ -82,6 +88,7 @@ class GrpcTransportTest {
     ServerServiceDefinition.Builder service = ServerServiceDefinition.builder("Test");
     addMethod(service, ECHO, GrpcTransportTest::sendResponse);
     addMethod(service, HOLD, (call, _) -> heldCalls.add(call));
+    addMethod(service, HOLD_STREAM, (call, _) -> heldCalls.add(call));
     addMethod(
         service, FAIL, (call, text) -> call.close(Status.ABORTED.withDescription(text.getValue())));
     addMethod(
@@ -177,6 +184,38 @@ class GrpcTransportTest {
           .isEqualTo(encodeMessage("text"));
       assertThat(readHeaders(socket).getInt("grpc-status")).isZero();
     }
+  }
+
+  /** An object per frame would take at least 16 MB. */
+  @Test
+  void pausedStreamKeepsOnlyThePayloadOfSmallFrames() throws Exception {
+    byte[] frame = {0, 0, 1, Http2FrameTypes.DATA, 0, 0, 0, 0, 1, 0};
+    try (Socket socket = openConnection(Http2CodecUtil.SETTINGS_ENABLE_PUSH, 0)) {
+      readFrame(socket, Http2FrameTypes.SETTINGS);
+      writeFrame(socket, Http2FrameTypes.SETTINGS, Http2Flags.ACK, Unpooled.EMPTY_BUFFER);
+      writeHeaders(socket, createHeaders(HOLD_STREAM));
+      writeFrame(socket, Http2FrameTypes.DATA, 0, encodeMessage("first"));
+      GrpcCall<?, StringValue> call = heldCalls.take();
+      readFrame(socket, Http2FrameTypes.SETTINGS);
+      long startBytes = measureLiveHeapBytes();
+
+      OutputStream output = new BufferedOutputStream(socket.getOutputStream());
+      for (int index = 0; index < 1_000_000; index++) {
+        output.write(frame);
+      }
+      output.flush();
+      writeFrame(socket, Http2FrameTypes.SETTINGS, 0, Unpooled.EMPTY_BUFFER);
+      readFrame(socket, Http2FrameTypes.SETTINGS);
+
+      assertThat(measureLiveHeapBytes() - startBytes).isLessThan(12_000_000);
+      assertThat(call.isCancelled()).isFalse();
+    }
+  }
+
+  private static long measureLiveHeapBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
   }
 
   @Test
