@@ -25,5 +25,6 @@ A tracer or interceptor cannot bound calls: a stream that gRPC has refused stays
 **Cost.** Each gRPC call makes one more budget entry, a copy of its request and a pass over its headers. JSON bodies over 40 KB are scanned twice. The limit of connections now also follows the heap.
 
 **Not bounded.** The frames that a paused feed has not read are limited to 1 MiB of payload per connection, without their overhead. That needs a token.
+This ended when the gateway got its own gRPC transport, which appends the frames to one buffer, but the known issues kept the row. `GrpcTransportTest.pausedStreamKeepsOnlyThePayloadOfSmallFrames` now shows it with a million frames of one byte. My first test bounded the allocated bytes, and failed on 58 bytes of garbage per frame.
 
 **Tests.** `GrpcMemoryTest`, `MessageLimiterTest`, `AnonymousClientTest` and `HttpServerTest`.
