@@ -25,6 +25,7 @@ import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -40,6 +41,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Consumer;
 
 /** A real server and core on loopback ports, in front of a fake cluster on the core's thread. */
 final class ServerFixture
@@ -65,6 +67,7 @@ final class ServerFixture
   final EventLoopGroup channelLoop =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   final ManagedChannel channel;
+  volatile Consumer<Request> requestListener = _ -> {};
   volatile boolean isCutOff;
   volatile long monotonicOffsetNanos;
 
@@ -168,6 +171,7 @@ final class ServerFixture
 
   @Override
   public void send(int nodeId, Envelope envelope) {
+    envelope.getRequests().getRequestsList().forEach(requestListener);
     if (!isCutOff) {
       execute(() -> cluster.receiveBatch(nodeId, context.nodeId(), envelope.getRequests()));
     }
