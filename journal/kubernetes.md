@@ -46,7 +46,7 @@ Without `nodeTaintsPolicy: Honor`, the real scheduler left that pod pending, and
 ## `cluster init`
 
 A `post-install` hook deadlocks with `--wait`, and Argo CD runs it after each sync. The job is a plain resource of the installation, with a deadline of an hour.
-A rollback to revision 1 and a reinstallation run it again. It then finds the cluster, unless all listed nodes have lost their disks.
+A reinstallation runs it again. It then finds the cluster, unless all listed nodes have lost their disks. [A rollback and `helm template` no longer do](bugs/chart-repeats-cluster-init.md).
 
 ## Certificates
 

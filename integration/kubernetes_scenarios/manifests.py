@@ -1,6 +1,9 @@
 """The checks that need no running node."""
 
 import collections
+import os
+import subprocess
+import time
 import urllib.error
 
 from .control_plane import MACHINE_NAMES, NAMESPACE, CommandError, ControlPlane, Resource, wait_until
@@ -21,7 +24,7 @@ MESSAGE_BY_INVALID_VALUES: list[tuple[Resource, str]] = [
 def check_values(plane: ControlPlane) -> None:
     for values in VALID_VALUES:
         plane.run_command("kubectl", "create", "--dry-run=server", "--validate=strict", "--filename=-",
-                          stdin_text=plane.run_helm("template", values=values))
+                          stdin_text=plane.run_helm("template", "--dry-run=server", values=values))
     for values, expected_message in MESSAGE_BY_INVALID_VALUES:
         try:
             message = plane.run_helm("template", values=values)
@@ -29,6 +32,22 @@ def check_values(plane: ControlPlane) -> None:
             message = str(error)
         assert expected_message in message and "kind: StatefulSet" not in message, (values, message)
     assert 'value: "5000000"' in plane.run_helm("template", values={"settings": {"cycle-work-limit": 5_000_000}})
+
+
+def check_init_job(plane: ControlPlane) -> None:
+    """Requires a new installation. Runs the job's command with a `tierflow` that only prints its arguments."""
+    assert "tierflow-init" not in plane.run_helm("template", values={})
+    job, = (job for job in plane.list_jobs() if job["metadata"]["name"] == "tierflow-init")
+    container, = job["spec"]["template"]["spec"]["containers"]
+    environment = {variable["name"]: variable["value"] for variable in container["env"]}
+    deadline = int(environment["DEADLINE_EPOCH_SECONDS"])
+    assert 3000 < deadline - time.time() <= 3600, deadline
+    (plane.directory / "tierflow").symlink_to("/bin/echo")
+    environment["PATH"] = f"{plane.directory}:{os.defpath}"
+    for age_seconds in (0, 3601):
+        output = subprocess.check_output(container["command"], text=True,
+                                         env={**environment, "DEADLINE_EPOCH_SECONDS": str(deadline - age_seconds)})
+        assert output.startswith("cluster init --address tierflow-0.") == (age_seconds == 0), output
 
 
 def list_machines(plane: ControlPlane) -> dict[str, str]:
@@ -49,6 +68,7 @@ def check_manifests(plane: ControlPlane) -> None:
     """Validation, the restricted pod security profile, scheduling, the disruption budget and an upgrade; no container runs."""
     check_values(plane)
     plane.run_helm("install", values={"nodeCount": 6})
+    check_init_job(plane)
     wait_until("all pods are scheduled", lambda: len(list_machines(plane)) == 6)
     wait_until("the pods of both jobs are admitted", lambda: len(plane.call_api("GET", "pods")["items"]) == 8)
     machine_by_pod = list_machines(plane)

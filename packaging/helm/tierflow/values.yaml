@@ -7,8 +7,8 @@ imagePullSecrets: []
 # Raising it needs 'tierflow node add' afterwards. Lowering it needs 'tierflow node remove' first.
 nodeCount: 3
 
-# Runs 'tierflow cluster init' at the installation. With a tool that applies the output of
-# 'helm template', set it to false once the cluster exists: each render counts as an installation.
+# Runs 'tierflow cluster init' at 'helm install'. The output of 'helm template', which Argo CD
+# applies, never has that job: run the command once through 'kubectl exec'.
 initCluster: true
 
 # Node settings by their keys in docs/configuration.md.
