@@ -24,7 +24,7 @@ A process elsewhere has another id and needs all voters, and each of them revoke
 | A query with another id revokes the record | `revocation` | A disk returns to its old token | 6 |
 | The answer waits until the revocation is synced | `revocation-synced` | A kill of the voter brings the record back | 7 |
 | A token is recorded only after admission, catch-up and a sync | `after-catch-up` | A restart forgets the log position that the admission required | 10 |
-| A demotion or a snapshot drops all records | `demotion` | The peer was admitted without asking this replica | 21 |
+| A demotion, or a snapshot that [may skip one](bugs/snapshot-drops-token-records.md), drops all records | `demotion`, `snapshot` | The peer was admitted without asking this replica | 21 |
 | A voucher's log must have the newest committed configuration | `voucher-configuration` | It has missed its own demotion and promotion | 20 |
 | The vouchers are a quorum of every configuration that may follow too | `configurations` | A replaced voter knows only the joint configuration | 13 |
 | An admission without the token drops all records | `unverified-records` | A restored voter catches up, and keeps a revoked record | 16 |

@@ -24,7 +24,7 @@
   X(elections, 1) X(writes, 1) X(changes, 0) X(kills, 1) X(reboots, 0) X(restores, 0) X(moves, 1)  \
   /* Rules. 0 removes one. */                                                                      \
   X(covers_term, 1) X(needs_vouchers, 1) X(needs_catch_up, 1) X(forbids_start_term, 1)             \
-  X(revokes_durably, 1) X(clears_at_demotion, 1)                                                   \
+  X(revokes_durably, 1) X(clears_at_demotion, 1) X(needs_reported_configuration, 1)                \
   X(clears_at_full_admission, 1) X(needs_current_voucher, 1) X(needs_all_configurations, 1)        \
   X(needs_corroboration, 1) X(needs_half_of_members, 1) X(adopts_revocations, 1)                \
   X(asks_arbiter, 1) X(needs_committed_term, 1) X(inherits_arbiter, 1) X(witnesses_ask_arbiter, 1) \
@@ -62,7 +62,7 @@ struct Answer {
 };
 struct Node {
   Disk disk, parked_disk;
-  uint8_t is_leader, is_admitted, is_damaged, forbidden_term, floor_term, floor_length, round, is_corroborated;
+  uint8_t is_leader, is_admitted, is_damaged, forbidden_term, floor_term, floor_length, floor_version, round, is_corroborated;
   // The record's takeover term as this process has read it, and the newest term that it knows to have a commit.
   uint8_t has_read_record, read_takeover_term, reported_commit_term;
   uint8_t admitted_token, revoked_tokens[MAX_NODES];
@@ -176,6 +176,7 @@ void advance_admission(State &state, int index) {
     const Answer &answer = node.answers[peer];
     if (contains(required, peer) && (answer.last_term << 8 | answer.length) > get_floor(node))
       node.floor_term = answer.last_term, node.floor_length = answer.length;
+    if (contains(required & ~(1 << index), peer)) node.floor_version = std::max(node.floor_version, answer.version);
   }
   witness_admission_count += witnesses != 0;
   if (options.clears_at_full_admission) clear_records(node);
@@ -220,7 +221,9 @@ bool read_record(State &state, int index) {
 }
 bool record_tokens(State &state, int index, NodeSet peers) {
   Node &node = state.nodes[index];
-  if (!is_current(node) || !is_voter(state, index)) return false;
+  int version = node.disk.log.get_last().version;
+  bool has_configurations = version >= node.floor_version && version == node.disk.log.entries[node.disk.commit_length - 1].version;
+  if (!node.is_admitted || !is_voter(state, index) || (get_floor(node) && !has_configurations && options.needs_reported_configuration)) return false;
   peers &= ~get_unrecorded(node.disk.log.get_last()) & ~get_unrecorded(node.disk.log.entries[node.disk.commit_length - 1]);
   for (int peer = 0; peer < options.nodes; peer++)
     if (peer != index && contains(peers & node.disk.log.entries[node.disk.commit_length - 1].members, peer) &&
@@ -372,7 +375,7 @@ bool restore_disk(State &state, int index, int length) {
 }
 void normalize_state(State &state) {
   for (Node &node : state.nodes) {
-    if (node.disk.log.length && node.disk.log.get_position() >= get_floor(node)) node.floor_term = node.floor_length = 0;
+    if (node.disk.log.length && node.disk.log.get_position() >= get_floor(node)) node.floor_term = node.floor_length = node.floor_version = 0;
     if (is_current(node) && state.committed.is_prefix_of(node.disk.log)) node.is_damaged = 0;
     if (node.forbidden_term < node.disk.term) node.forbidden_term = 0;
   }

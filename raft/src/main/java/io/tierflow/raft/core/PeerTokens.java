@@ -40,11 +40,18 @@ final class PeerTokens {
         onCaughtUpTick();
       });
     }
+    if (isDiskCurrent) {
+      requestMissingTokens();
+    }
+  }
+
+  /** Requires that the replica is admitted, and has the configurations of all reported logs. */
+  void requestMissingTokens() {
     Configurations.getAllVoters(replica.getConfiguration()).forEach(this::requestIfMissing);
   }
 
   private void requestIfMissing(ReplicaId peer) {
-    if (isDiskCurrent && replica.isVoter() && isMissing(peer)) {
+    if (replica.isVoter() && isMissing(peer)) {
       replica.output.sendMessage(
           createMessage(peer).setTokenRequest(createBody(computeNonce(peer))));
     }
@@ -76,8 +83,8 @@ final class PeerTokens {
     if (isDiskCurrent) {
       replica.output.sendMessage(
           createMessage(peer).setTokenResponse(createBody(request.getNonce())));
+      requestIfMissing(peer);
     }
-    requestIfMissing(peer);
   }
 
   void onResponse(ReplicaId peer, TokenMessage response) {

@@ -73,8 +73,11 @@ public final class ReplicaLog {
     if (index < log.getBaseIndex()
         || index > log.getLastIndex()
         || log.getTerm(index) != applied.getTerm()) {
-      // The skipped entries may have demoted this replica.
-      revokePeerTokens(_ -> true);
+      // No configuration commits twice, so an equal one shows that the skipped entries have none.
+      if (!applied.getConfiguration().equals(hardState.getCommittedConfiguration())) {
+        // They may have demoted this replica.
+        revokePeerTokens(_ -> true);
+      }
       // The reset skips entries, so a crash must not leave it with an earlier configuration.
       hardState =
           hardState.toBuilder().setCommittedConfiguration(applied.getConfiguration()).build();

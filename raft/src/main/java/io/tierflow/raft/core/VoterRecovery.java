@@ -384,11 +384,23 @@ final class VoterRecovery {
     } else if (!isBehindAnswers(log.getLastPosition())) {
       answers.clear();
       peerTokens.onCaughtUpTick();
-    } else if (roles.getLeaderId() == null) {
-      // The best reported log may have lost an unsynced tail, which no candidate would then have.
-      answers.keySet().forEach(this::sendQuery);
-      logLongWait();
+    } else {
+      if (hasReportedConfigurations()) {
+        peerTokens.requestMissingTokens();
+      }
+      if (roles.getLeaderId() == null) {
+        // The best reported log may have lost an unsynced tail, which no candidate would then have.
+        answers.keySet().forEach(this::sendQuery);
+        logLongWait();
+      }
     }
+  }
+
+  /** No other entry affects the records of tokens, so those need not await the catch-up. */
+  private boolean hasReportedConfigurations() {
+    return log.getConfigurations().isLatestCommitted()
+        && answers.values().stream()
+            .allMatch(answer -> answer.getLatest().equals(replica.getConfiguration()));
   }
 
   /**

@@ -150,13 +150,22 @@ class CatchUpTest {
   }
 
   @Test
-  @ExpectedFailure(message = "writes of the two followers")
   void followerRestartsWithItsTokenBesideOneThatHasReceivedASnapshot() {
+    verifyRestartBesideSnapshot(2_000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes of the two followers")
+  void followerRestartsWithItsTokenBesideOneWhoseSnapshotSkipsItsDemotion() {
+    verifyRestartBesideSnapshot(15_000);
+  }
+
+  private void verifyRestartBesideSnapshot(long absenceMillis) {
     stopNodeWithState(1, 1, 10, 250_000);
     cluster.keepsTokens = true;
     cluster.getNode(1).killProcess();
     cluster.getNode(1).start();
-    cluster.runForMillis(2_000);
+    cluster.runForMillis(absenceMillis);
     node.start();
     cluster.runForMillis(1_000);
     assertThat(getCatchUp().snapshot()).isNotNull();
