@@ -83,7 +83,7 @@ and tombstones carry it unchanged. A restarted voter waits for announced replica
   version of admission remembered every uncommitted configuration for ever, also one that a later leader had overwritten.
 
 A joint configuration that the first release appended without an announcement completes as before
-(`AnnouncementTest`), and has the old risk until it commits.
+(`AnnouncementTest`). Until it commits, its new replicas [need the votes of all outgoing voters](bugs/unannounced-replica-becomes-second-leader.md).
 
 ## A replica that does not exist answers "empty"
 

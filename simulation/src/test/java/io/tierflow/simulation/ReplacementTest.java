@@ -6,7 +6,6 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftMessage;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -44,6 +43,18 @@ class ReplacementTest {
 
   @Test
   void voterThatForgotItsVoteForTheNewReplicaElectsNoSecondLeader() {
+    verifyForgottenVote(true);
+  }
+
+  /** Release 0.1.0 appended a joint configuration without announcing its new voters. */
+  @Test
+  void forgottenVoteElectsNoSecondLeaderInAChangeWithoutAnAnnouncement() {
+    scenario.dropMessages(this::deliverWithoutAnnouncement);
+
+    verifyForgottenVote(false);
+  }
+
+  private void verifyForgottenVote(boolean isAnnounced) {
     long registerKey = scenario.createRegister();
     scenario.writeRegister(nodeA, registerKey, 1);
     MachineDisk backup = nodeA.getDisk().createCopy();
@@ -74,24 +85,17 @@ class ReplacementTest {
     SimulatedNetwork.Filter splitFilter =
         dropRaftMessages(message -> isBetween(message, nodeC, nodeA, nodeB));
     scenario.runForMillis(10);
-    assertThat(scenario.cluster.findLeader(PARTITION_ID)).isSameAs(nodeD.getNode());
+    boolean isNodeDElected = scenario.cluster.findLeader(PARTITION_ID) == nodeD.getNode();
     scenario.network.removeFilter(voteFilter);
     scenario.runForMillis(3_000);
 
+    // Without the announcement A does not wait for D, so the votes of A and C must not suffice.
+    assertThat(isNodeDElected).isEqualTo(isAnnounced);
     assertThat(nodeA.getNode().findReplica(PARTITION_ID).awaitedNodeIds())
-        .containsExactly(nodeD.getNodeId());
+        .isEqualTo(isAnnounced ? List.of(nodeD.getNodeId()) : List.of());
     List.of(appendFilter, cutFilter, splitFilter).forEach(scenario.network::removeFilter);
     assertThat(scenario.readRegister(nodeC, registerKey)).isEqualTo(1);
     scenario.finishAndVerify();
-  }
-
-  /** Release 0.1.0 appended a joint configuration without announcing its new voters. */
-  @Test
-  @ExpectedFailure(message = "one leader per term")
-  void forgottenVoteElectsNoSecondLeaderInAChangeWithoutAnAnnouncement() {
-    scenario.dropMessages(this::deliverWithoutAnnouncement);
-
-    voterThatForgotItsVoteForTheNewReplicaElectsNoSecondLeader();
   }
 
   /** Returns whether it has delivered a changed copy of {@code envelope}. */

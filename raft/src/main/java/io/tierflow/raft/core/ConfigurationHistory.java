@@ -3,9 +3,11 @@ package io.tierflow.raft.core;
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.protocol.schema.ReplicaId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The newest committed configuration of a log, and the uncommitted ones that follow it. */
 final class ConfigurationHistory {
@@ -34,6 +36,17 @@ final class ConfigurationHistory {
 
   boolean isLatestCommitted() {
     return uncommittedEntries.isEmpty();
+  }
+
+  /** Whether only the latest configuration, an uncommitted joint one, names {@code replica}. */
+  boolean isUnannouncedPromotion(ReplicaId replica) {
+    return !isLatestCommitted()
+        && Configurations.isJoint(getLatest())
+        && Stream.concat(Stream.of(committed), getUncommitted().stream())
+            .limit(uncommittedEntries.size())
+            .noneMatch(earlier ->
+                earlier.getAnnouncedList().contains(replica)
+                    || Configurations.getAllMembers(earlier).contains(replica));
   }
 
   /**

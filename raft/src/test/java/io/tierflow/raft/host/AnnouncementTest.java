@@ -79,6 +79,23 @@ class AnnouncementTest {
   @ParameterizedTest
   @ValueSource(strings = {"0", "3", "03", "12", "0123"})
   void completesAnUnannouncedChangeFromTheLogsOf(String nodeIds) {
+    restartInUnannouncedChange(nodeIds);
+    cluster.setLoadEnabled(true);
+    cluster.verifyStores();
+  }
+
+  /** Node 3 needs the vote of the failed node, and must not keep the others from an election. */
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "03", "13", "013"})
+  void unannouncedChangeServesWithoutTheOutgoingVoter(String nodeIds) {
+    cluster.dropMessages(
+        message -> message.getSender().getNodeId() == 2 && !message.hasAdmissionAnswer());
+    restartInUnannouncedChange(nodeIds);
+    cluster.setLoadEnabled(true);
+    cluster.waitForWrites();
+  }
+
+  private void restartInUnannouncedChange(String nodeIds) {
     cluster.setLoadEnabled(false);
     cluster.runForMillis(100);
 
@@ -106,8 +123,6 @@ class AnnouncementTest {
     cluster.getGroup().checker.forgetEntry(new LogPosition(joint.getTerm(), joint.getIndex()));
     cluster.network.removeFilter(filter);
     cluster.nodes.forEach(TestNode::start);
-    cluster.setLoadEnabled(true);
-    cluster.verifyStores();
   }
 
   private static boolean isAnnouncement(RaftMessage message) {
