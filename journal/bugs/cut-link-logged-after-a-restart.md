@@ -10,10 +10,14 @@
 
 **Test.** `LinkCutTest.onlyALastingCutIsLogged`.
 
-## Still open on busy machines
+## Again on busy machines
 
 The next full-size run had 152 such warnings, all around nine restarts. The routes were real: a restarted node had a working link to some peers within 0.5 s of listening, and to the last one only after up to 3.6 s. In three restarts the node itself logged the same links, and every route ended by itself.
 The worst node lost a quarter to a half of its processor time to the hypervisor meanwhile, and had no collection pause above 73 ms. The logs do not show which step was slow: the cold handshakes, or the synced write of `known-processes` that precedes a new process's first message.
 
-A longer delay would only move the limit. Logging only links that have worked since the peer's start would hide a firewall that was wrong from the start. Neither was done.
-`LinkCutTest.slowConnectionAfterARestartIsNotLoggedAsACut` is expected to fail.
+A longer delay would only move the limit. Logging only links that have worked since the peer's start would hide a firewall that was wrong from the start.
+
+**Fix.** The two cases are now separate. A link that has worked with the peer's process is logged as before. One that has not gets the 5 s that the transport allows a handshake, so a wrong firewall is still logged, after about 6 s.
+`status` lists such a link from 1.25 s on, as before, because a stop during that time would be unsafe.
+
+**Test.** `LinkCutTest.slowConnectionAfterARestartIsNotLoggedAsACut` and `linkThatNeverWorksAfterARestartIsLogged`.

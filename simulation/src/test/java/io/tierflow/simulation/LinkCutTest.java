@@ -10,7 +10,6 @@ import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.AppenderBase;
 import io.tierflow.node.relay.RelayNetwork;
 import io.tierflow.protocol.schema.Envelope;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -179,17 +178,21 @@ class LinkCutTest {
 
   @Test
   void onlyALastingCutIsLogged() {
-    assertOnlyLastingCutIsLogged(900);
+    assertWarnings(900, 0);
   }
 
   /** On a busy machine, a restarted node needs over 3 s to confirm its last link. */
   @Test
-  @ExpectedFailure(message = "warnings after a restart")
   void slowConnectionAfterARestartIsNotLoggedAsACut() {
-    assertOnlyLastingCutIsLogged(3_500);
+    assertWarnings(3_500, 0);
   }
 
-  private static void assertOnlyLastingCutIsLogged(int connectionDelayMillis) {
+  @Test
+  void linkThatNeverWorksAfterARestartIsLogged() {
+    assertWarnings(8_000, 2);
+  }
+
+  private static void assertWarnings(int connectionDelayMillis, int expectedCount) {
     Scenario scenario = new Scenario(1, 5, 1);
     Machine restarted = scenario.getFollowers(CONTROL_GROUP_ID).getFirst();
     int slowNodeId = scenario.getLeader(CONTROL_GROUP_ID).getNodeId();
@@ -216,11 +219,11 @@ class LinkCutTest {
       scenario.runForMillis(connectionDelayMillis);
       scenario.network.healLinks();
       scenario.runForMillis(3_000);
-      assertThat(lines).as("warnings after a restart").isEmpty();
+      assertThat(lines).as("warnings after a restart").hasSize(expectedCount);
 
       scenario.network.setLinkCut(restarted.getNodeId(), slowNodeId, true);
       scenario.runForMillis(5_000);
-      assertThat(lines).hasSize(2).allMatch(line -> line.contains("is cut"));
+      assertThat(lines).hasSize(expectedCount + 2).allMatch(line -> line.contains("is cut"));
     } finally {
       logger.detachAppender(appender);
     }

@@ -23,6 +23,9 @@ final class LinkTable {
   /** Below the timeout, so that no node offers a route to a dead peer once another needs one. */
   private static final int OFFER_TICKS = 3;
 
+  /** The transport's handshake timeout. Until then, a first connection may only be slow. */
+  private static final int FIRST_CONNECTION_TICKS = 20;
+
   private static final class Link {
     long silentTickCount;
 
@@ -32,6 +35,10 @@ final class LinkTable {
     /** Counts the ticks in which a relay has reached the peer, and this link has not. */
     long routedTickCount;
 
+    /** The peer's process with which the link last worked, or 0 if the peer has since been down. */
+    long confirmedProcessId;
+
+    boolean isLoggedAsCut;
     boolean isHeard;
 
     /** The nodes to which the peer offers to relay. */
@@ -64,8 +71,8 @@ final class LinkTable {
     }
   }
 
-  /** Returns whether the peer was not heard before this report. */
-  boolean mergeReport(int nodeId, LinkReport report) {
+  /** Returns whether the peer was not heard before this report of its process {@code processId}. */
+  boolean mergeReport(int nodeId, long processId, LinkReport report) {
     Link link = linksByNodeId.get(nodeId);
     if (link == null) {
       return false;
@@ -76,6 +83,7 @@ final class LinkTable {
     link.linkedNodeIds = report.getLinkedNodeIdsList();
     if (report.getHearsReceiver()) {
       link.unconfirmedTickCount = 0;
+      link.confirmedProcessId = processId;
     }
     return !wasHeard;
   }
@@ -100,19 +108,30 @@ final class LinkTable {
   }
 
   /**
-   * Returns true once the route has lasted for the timeout. Until then the peer may just have
-   * started or died, which the relay and this node do not notice at the same time.
+   * Returns true once the route has lasted for the timeout. Until then the peer may just have died,
+   * which the relay and this node do not notice at the same time. A link that has never worked with
+   * the peer's process {@code processId} has the timeout of a first connection.
    */
-  boolean countRoutedTick(int nodeId) {
-    return ++requireNonNull(linksByNodeId.get(nodeId)).routedTickCount == TIMEOUT_TICKS;
+  boolean countRoutedTick(int nodeId, long processId) {
+    Link link = requireNonNull(linksByNodeId.get(nodeId));
+    boolean hasWorked = processId != 0 && processId == link.confirmedProcessId;
+    boolean wasLogged = link.isLoggedAsCut;
+    link.isLoggedAsCut |=
+        ++link.routedTickCount >= (hasWorked ? TIMEOUT_TICKS : FIRST_CONNECTION_TICKS);
+    return link.isLoggedAsCut && !wasLogged;
   }
 
   /** Returns whether {@link #countRoutedTick} has returned true since the last call. */
   boolean endRoute(int nodeId) {
     Link link = requireNonNull(linksByNodeId.get(nodeId));
-    boolean wasLasting = link.routedTickCount >= TIMEOUT_TICKS;
+    boolean wasLogged = link.isLoggedAsCut;
+    link.isLoggedAsCut = false;
     link.routedTickCount = 0;
-    return wasLasting;
+    if (link.isCut()) {
+      // The verification of the peer's next process can be as slow as its first connection.
+      link.confirmedProcessId = 0;
+    }
+    return wasLogged;
   }
 
   boolean isHeard(int nodeId) {

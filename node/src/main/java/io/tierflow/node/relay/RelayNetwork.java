@@ -149,7 +149,7 @@ public final class RelayNetwork implements Network {
     links.getPeerIds().forEach(nodeId -> sendReport(nodeId, report));
     updateRoutes();
     routesByNodeId.forEach((nodeId, route) -> {
-      if (links.countRoutedTick(nodeId)) {
+      if (links.countRoutedTick(nodeId, route.targetProcessId())) {
         LOG.warn(
             "The link to node {} is cut; node {} relays its messages", nodeId, route.relayId());
       }
@@ -169,7 +169,7 @@ public final class RelayNetwork implements Network {
   }
 
   private void onLinkReport(int fromNodeId, LinkReport report) {
-    if (links.mergeReport(fromNodeId, report)) {
+    if (links.mergeReport(fromNodeId, verifier.getProcessId(fromNodeId), report)) {
       sendReport(fromNodeId, links.createReport());
     }
     if (routesByNodeId.containsKey(fromNodeId) && !links.isCut(fromNodeId)) {
