@@ -8,3 +8,8 @@
 | `SecurityTest`, the HAProxy example | A check every 60 s instead of the shipped 1 s, as a precaution | 1 s again. The wait for the nodes' readiness stays, because its absence was the test's fault |
 | `bench` and `chaos`, the workers' connection | The progress timeout plus one attempt's timeout | The longer of the two, which is the old limit at the defaults. Only a progress timeout below one attempt's timeout is extended, because a poll that has not timed out shows no lack of progress |
 | The audit's wait for health | The background delays end if a degraded node is the only problem | Kept. They reach 30 ms, and a node above 25 ms is degraded by design, so the old check demanded a false report. Every other problem must still end under the delays |
+| `PartitionTimeInvariant` | After a start with wrong clocks, it skipped every batch that only refuses | Only those of a partition without slots, which has no time to continue and [follows the clocks](verified-downtime.md). A gateway uses that time only where it would otherwise use its own clock, which is as wrong |
+| `OutageOperator` | It also confirms disks beside a leader without a quorum, and overrides the refusal of a moved disk | Kept. The guarantees prescribe both. It overrides only that message, and only for a disk that has moved, so any other refusal fails the run |
+| `RecoveryCommandTest`, a confirmed copy whose only witness is down | The expected failure was deleted | `OperatorErrorTest.confirmationOfARestoredDiskLosesNoWrite` expects the loss itself |
+| `SurvivorTimeTest.jumpOfTheClockSourceAddsNoTime` | A second replica beside the only voter | `jumpOfTheOnlyVotersClockSourceAddsNoTime` has the original case as an expected failure |
+| The script for a lost voter beside a demoted replica | Five nodes instead of three | `RecoveryCommandTest.demotedReplicaRestoresTheQuorum` has the three nodes as an expected failure |

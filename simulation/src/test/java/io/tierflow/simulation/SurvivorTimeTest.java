@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.raft.api.Role;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -55,6 +57,21 @@ class SurvivorTimeTest {
 
     others.getFirst().start();
     survivor.getNode().continueWithout(others.getLast().getNodeId());
+    scenario.runForMillis(10_000);
+
+    verifyCalendarTime(survivor);
+  }
+
+  @Test
+  @ExpectedFailure(message = "calendar time")
+  void jumpOfTheOnlyVotersClockSourceAddsNoTime() {
+    Machine survivor = scenario.getLeader(1);
+    List<Machine> others = stopOtherMachines(survivor);
+    survivor.getClock().stepClockSource(7_200_000);
+    // Otherwise the invariant would end the run before a client sees the time.
+    scenario.cluster.tolerateClockError(Duration.ofHours(2));
+
+    survivor.getNode().continueWithout(others.getLast().getNodeId(), true);
     scenario.runForMillis(10_000);
 
     verifyCalendarTime(survivor);
@@ -166,7 +183,7 @@ class SurvivorTimeTest {
     long callMillis = getTrueMillis();
     long startMillis = readCalendarMillis(gateway);
 
-    assertThat(startMillis).isPositive().isLessThan(getTrueMillis() + 1_000);
+    assertThat(startMillis).as("calendar time").isPositive().isLessThan(getTrueMillis() + 1_000);
     assertThat(callMillis - startMillis).as("lag of the calendar time").isLessThan(2_000);
   }
 

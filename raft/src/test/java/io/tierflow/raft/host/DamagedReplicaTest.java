@@ -348,6 +348,22 @@ class DamagedReplicaTest {
   }
 
   @Test
+  @ExpectedFailure(message = "writes of the unreadable survivor")
+  void unreadableSurvivorServesWithoutTheOtherReplicas() {
+    TestCluster cluster = startWithLongLogs();
+    cluster.getNode(2).killProcess();
+    cluster.runForMillis(15_000);
+    cluster.getNode(1).killProcess();
+    TestNode survivor = cluster.getNode(0);
+    damageStore(survivor, true);
+    cluster.runForMillis(5_000);
+
+    survivor.executeTask(() -> survivor.host.continueWithout(1, true, Set.of()));
+
+    assertWritesResume(cluster, "writes of the unreadable survivor");
+  }
+
+  @Test
   @ExpectedFailure(message = "writes beyond the log's retention")
   void commitsContinueDuringARepairThatOutlastsTheLog() {
     TestCluster cluster = startWithLongLogs();

@@ -7,10 +7,13 @@ import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
+import io.tierflow.simulation.invariant.IntactStoreInvariant;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +26,7 @@ final class DamageTracker {
 
   private final SimulatedCluster cluster;
   private final Map<Integer, Long> requiredIndexByGroup = new HashMap<>();
+  private final Set<Integer> everDamagedNodeIds = new HashSet<>();
   private @Nullable Machine damagedMachine;
   private @Nullable RunningNode observedNode;
 
@@ -31,6 +35,7 @@ final class DamageTracker {
 
   DamageTracker(SimulatedCluster cluster) {
     this.cluster = cluster;
+    cluster.addObserver(new IntactStoreInvariant(everDamagedNodeIds::contains));
     pollRepair();
   }
 
@@ -41,6 +46,7 @@ final class DamageTracker {
   boolean tryBeginDamage(Machine machine) {
     if (damagedMachine == null) {
       damagedMachine = machine;
+      everDamagedNodeIds.add(machine.getNodeId());
     }
     if (damagedMachine == machine) {
       creatorAtDamage = cluster.getMachine(0).findNode();

@@ -144,6 +144,20 @@ class InvariantTest {
   }
 
   @Test
+  void rejectsAnAcknowledgementWithoutAStoreUnlessTheDiskWasDamaged() {
+    IntactStoreInvariant invariant = new IntactStoreInvariant(nodeId -> nodeId == 2);
+    Envelope.Builder envelope = Envelope.newBuilder();
+    envelope.getRaftBuilder().getFollowerStatusBuilder().setNeedsSnapshot(true).setDurableIndex(5);
+    invariant.onMessageSent(1, 0, envelope.build());
+
+    envelope.getRaftBuilder().getFollowerStatusBuilder().setDurableIndex(6);
+    invariant.onMessageSent(2, 0, envelope.build());
+    assertViolates(
+        "a replica without a disk fault acknowledges only entries that it can apply",
+        () -> invariant.onMessageSent(1, 0, envelope.build()));
+  }
+
+  @Test
   void reportsClusterThatCannotConverge() {
     SimulatedCluster cluster = startCluster();
     cluster.getNetwork().isolateNodes(List.of(cluster.findLeader(1).getNodeId()));
