@@ -23,4 +23,4 @@ Each record could carry the configuration under which its peer gave it. That nee
 
 **Cost.** None in messages or formats.
 
-**Test.** `CatchUpTest.followerRestartsWithItsTokenBesideOneThatHasReceivedASnapshot` and `FreshnessTokenTest.snapshotThatSkipsNoConfigurationKeepsTheTokens`. `CatchUpTest.followerRestartsWithItsTokenBesideOneWhoseSnapshotSkipsItsDemotion` is expected to fail.
+**Test.** `CatchUpTest.followerRestartsWithItsTokenBesideOneThatHasReceivedASnapshot` and `TokenCatchUpTest.snapshotThatSkipsNoConfigurationKeepsTheTokens`. `CatchUpTest.followerRestartsWithItsTokenBesideOneWhoseSnapshotSkipsItsDemotion` is expected to fail.

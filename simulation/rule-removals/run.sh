@@ -64,7 +64,7 @@ run_named_test() {
 # Returns 0 if all scenarios and seeds pass.
 run_simulator() {
   run_tests "$1" scenarios --select-package=io.tierflow.simulation \
-    --include-classname='.*\.(Arbiter|Archive|ArchiveClock|Standby|StandbyDamage|Lease|BackupCut|BackupRestore|Checkpoint|Cleanup|ClusterInit|EventSimulation|RandomArchive|Reclamation|Failover|FreshnessToken|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' &&
+    --include-classname='.*\.(Arbiter|Archive|ArchiveClock|Standby|StandbyDamage|Lease|BackupCut|BackupRestore|Checkpoint|Cleanup|ClusterInit|EventSimulation|RandomArchive|Reclamation|Failover|FreshnessToken|TokenCatchUp|Recovery|Durability|Replacement|Demotion|FiveReplicaDemotion|AdmissionRace|OnlyReplicaMove|ZoneOutage|StopCheck|UpgradeSimulation|VoterSet|Restore|RecoveryCommand|TopologyChange|SlotMove|HandoffRule|FiniteDisk|HeldEffectSimulation|WorkerSimulation|VerifiedTime|ContinueWithout)Test' &&
     run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest
 }
 

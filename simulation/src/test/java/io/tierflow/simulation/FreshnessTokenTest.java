@@ -4,26 +4,19 @@ import static io.tierflow.simulation.RaftFilters.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
-import io.tierflow.gateway.call.CallResult;
-import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
-import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
-import io.tierflow.simulation.workload.Commands;
-import io.tierflow.storage.log.LogSettings;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -31,32 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Most histories with a restored disk are counterexamples of journal/models/freshness-token.cpp.
  */
 @Tag("simulation")
-class FreshnessTokenTest {
-  private static final int PARTITION_ID = 1;
-  private static final long DEMOTION_MILLIS = 15_000;
-
-  private Scenario scenario;
-  private RaftFilters filters;
-  private Machine nodeA;
-  private Machine nodeB;
-  private Machine nodeC;
-  private long registerKey;
-
-  private void startCluster(int replicaCount) {
-    startCluster(
-        ClusterSettings.createDefault(replicaCount, 1).withReplicationFactor(replicaCount));
-  }
-
-  private void startCluster(ClusterSettings settings) {
-    scenario = new Scenario(1, settings);
-    filters = new RaftFilters(scenario.network);
-    nodeA = scenario.getLeader(PARTITION_ID);
-    nodeB = scenario.getFollowers(PARTITION_ID).get(0);
-    nodeC = scenario.getFollowers(PARTITION_ID).get(1);
-    registerKey = scenario.createRegister();
-    scenario.runForMillis(1_000);
-  }
-
+class FreshnessTokenTest extends TokenTestBase {
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void majorityServesAfterEachOfRepeatedKillsOfAllProcesses(int replicaCount) {
@@ -311,66 +279,6 @@ class FreshnessTokenTest {
   }
 
   @Test
-  void snapshotThatSkipsADemotionDropsTheTokens() {
-    startClusterWithShortLog();
-    scenario.isolateMachine(nodeC);
-    scenario.runForMillis(DEMOTION_MILLIS);
-    MachineDisk snapshot = moveNode(nodeB);
-    exceedLogRetention();
-    filters.dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
-    filters.dropMessagesTo(nodeC, RaftMessage::hasSnapshotChunk);
-    scenario.network.healLinks();
-    // The snapshot must skip the promotion too, whose announcement would drop the tokens.
-    scenario.runForMillis(3_000);
-    exceedLogRetention();
-    filters.removeFilters();
-    filters.dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
-    waitForSnapshot();
-
-    verifyWriteSurvives(() -> returnNode(nodeB, snapshot));
-  }
-
-  /** C has its record of B's token from before its absence, or from during the snapshot. */
-  @ParameterizedTest
-  @EnumSource(names = {"KILL", "POWER_LOSS"})
-  void snapshotThatSkipsNoConfigurationKeepsTheTokens(Termination termination) {
-    startClusterWithShortLog();
-    nodeC.stop(termination);
-    exceedLogRetention();
-    filters.dropMessagesTo(nodeC, RaftMessage::hasSnapshotChunk);
-    nodeC.start();
-    scenario.runForMillis(1_000);
-    nodeB.stop(Termination.KILL);
-    filters.removeFilters();
-    waitForSnapshot();
-    scenario.writeRegister(nodeA, registerKey, 1);
-
-    nodeA.stop(Termination.KILL);
-    nodeB.start();
-
-    assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
-    nodeA.start();
-    scenario.finishAndVerify();
-  }
-
-  @Test
-  void replicaRequestsNoTokenWhileItLacksAReportedConfiguration() {
-    startCluster(3);
-    nodeC.stop(Termination.POWER_LOSS);
-    scenario.runForMillis(DEMOTION_MILLIS);
-    filters.dropMessagesTo(nodeC, message -> message.hasAppend() && !isProbe(message));
-    List<RaftMessage> requests = new ArrayList<>();
-    filters.dropMessages(
-        message -> isFrom(nodeC, message) && message.hasTokenRequest() && !requests.add(message));
-
-    nodeC.start();
-    scenario.runForMillis(3_000);
-
-    assertThat(nodeC.getNode().findReplica(PARTITION_ID).admitted()).isTrue();
-    assertThat(requests).isEmpty();
-  }
-
-  @Test
   void voterThatHasMissedItsDemotionDoesNotVouch() {
     startCluster(3);
     filters.dropMessagesTo(nodeC, _ -> true);
@@ -524,26 +432,6 @@ class FreshnessTokenTest {
     assertThat(nodeA.getNode().findReplica(PARTITION_ID).admitted()).isFalse();
   }
 
-  private void startClusterWithShortLog() {
-    startCluster(
-        ClusterSettings.createDefault(3, 1)
-            .withCatchUpLimits(new LogSettings(8 << 10, 32 << 10, 64), 64 << 20));
-  }
-
-  private void exceedLogRetention() {
-    for (int index = 0; index < 200; index++) {
-      scenario.startCall(nodeA, Padding.setVariable(registerKey, index));
-      scenario.runForMillis(10);
-    }
-  }
-
-  private void waitForSnapshot() {
-    scenario.cluster.waitUntil(
-        "the snapshot for C",
-        () -> nodeC.getNode().findReplica(PARTITION_ID).catchUp().caughtUp(),
-        Scenario.TIMEOUT);
-  }
-
   /** C gets no further metadata. */
   private void startClusterWithSpareNode() {
     scenario = new Scenario(1, 4, 1);
@@ -572,57 +460,10 @@ class FreshnessTokenTest {
         Scenario.TIMEOUT);
   }
 
-  /** Commits a write without C, and then starts B, which {@code fault} prepares, beside C alone. */
-  private void verifyWriteSurvives(Runnable fault) {
-    assertThat(verifyOutcomeOfWrite(fault)).as("acknowledgement of the write").isTrue();
-  }
-
-  /** As {@link #verifyWriteSurvives}. Returns whether the write was acknowledged. */
-  private boolean verifyOutcomeOfWrite(Runnable fault) {
-    scenario.isolateMachine(nodeC);
-    List<CallResult> results =
-        scenario.startCall(nodeA, Commands.setVariable(registerKey, "value", 1));
-    scenario.runForMillis(2_000);
-    boolean isAcknowledged = results.stream().anyMatch(result -> result.outcome() == Outcome.OK);
-    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
-    fault.run();
-    filters.removeFilters();
-    scenario.network.healLinks();
-    nodeB.start();
-    scenario.runForMillis(5_000);
-
-    if (isAcknowledged) {
-      assertThat(nodeB.getNode().findReplica(PARTITION_ID).admitted()).isFalse();
-    }
-    nodeA.start();
-    if (isAcknowledged) {
-      assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
-    }
-    scenario.finishAndVerify();
-    return isAcknowledged;
-  }
-
   private void restartProcess(Machine machine) {
     machine.stop(Termination.KILL);
     machine.start();
     scenario.runForMillis(2_000);
-  }
-
-  private MachineDisk moveNode(Machine machine) {
-    machine.stop(Termination.KILL);
-    MachineDisk snapshot = machine.getDisk().moveToOtherMachine();
-    machine.start();
-    scenario.runForMillis(2_000);
-    return snapshot;
-  }
-
-  private static void returnNode(Machine machine, MachineDisk snapshot) {
-    machine.getDisk().restoreFrom(snapshot);
-    machine.getDisk().returnToMachine(snapshot);
-  }
-
-  private static boolean isProbe(RaftMessage message) {
-    return message.hasAppend() && message.getAppend().getEntriesCount() == 0;
   }
 
   private static boolean hasSendersToken(RaftMessage message) {
