@@ -91,8 +91,11 @@ The simulator keeps random phases. With aligned ones it ran once. Five cases of 
 byte bound by 2%. One `FailoverTest` restarted a group whose demotion was still uncommitted after 15 s, and passed on later code. The last three were not analysed.
 On the final code, that `FailoverTest` passed 20 of 20 seeds with either kind of phase. The lossy transfer was repeated in 1 of 99 seeds with aligned phases, and in none of 99 without.
 
+Both snapshot cases were analysed later, and neither needs the alignment. The second transfer was [a bug](bugs/installed-snapshot-is-sent-again.md). The byte bound fails in 6 of 200 seeds, and in each a write of 30 KB was sent
+just before the first chunk and applied after it: the snapshot rightly counts it as an increment, and the test does not count its append.
+
 **The alignment is out of the product again** (08a4f70c and 08d4dac2 have it). Keeping it only where no fault test sees it was no fix of those failures. That gives up its gain: 48 idle nodes used 2.1 cores with it, and 3.5 before.
-It can return together with the simulator's alignment, once `can-stop` answers right after a cluster's creation and the two snapshot cases are understood.
+It can return together with the simulator's alignment, once `can-stop` answers right after a cluster's creation.
 
 ## The hops of a commit
 

@@ -315,11 +315,13 @@ final class PeerReplicator {
     }
   }
 
-  void onSnapshotFailed(long transferId) {
+  void onSnapshotFailed(long transferId, long transferRetainedIndex) {
     if (repair != null && transferId == repair.transferId()) {
       stopRepair();
     }
     if (sendingSnapshot && transferId == attempt) {
+      // A peer that has installed the snapshot also aborts a repeat of the last chunk.
+      retainedIndex = transferRetainedIndex;
       startProbing(nextIndex - 1);
     }
   }

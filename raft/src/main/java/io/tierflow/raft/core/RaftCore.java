@@ -412,9 +412,10 @@ public final class RaftCore {
     replica.corruptIndex = Math.max(replica.corruptIndex, index);
   }
 
-  public void onSnapshotFailed(long transferId) {
+  /** If the peer has installed the snapshot, it needs the log above {@code retainedIndex}. */
+  public void onSnapshotFailed(long transferId, long retainedIndex) {
     if (roles.getRole() instanceof Leader leader) {
-      leader.onSnapshotFailed(transferId);
+      leader.onSnapshotFailed(transferId, retainedIndex);
     }
   }
 

@@ -110,7 +110,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     snapshotReceiver.onTick();
     snapshotSendersByTransferId.forEach((transferId, sender) -> {
       if (!sender.onTick()) {
-        core.onSnapshotFailed(transferId);
+        core.onSnapshotFailed(transferId, sender.getRetainedIndex());
       }
     });
     replayReader.onTick();

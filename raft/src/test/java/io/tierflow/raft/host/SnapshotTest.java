@@ -207,6 +207,30 @@ class SnapshotTest {
     assertThat(chunks.stream().map(SnapshotChunk::getTransferId).distinct()).hasSize(1);
   }
 
+  /** The receiver aborts the repeated last chunk, and that answer arrives before its status. */
+  @Test
+  void logKeepsTheEntriesAfterASnapshotWhoseInstallationIsReportedLate() {
+    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
+    cluster.getNode(0).logStorage.keepRetainedEntries();
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    cluster.getNode(2).start();
+    cluster.scheduler.waitUntil(
+        "the last chunk",
+        () -> chunks.stream().anyMatch(SnapshotChunk::getLast),
+        TestCluster.TIMEOUT);
+    SimulatedNetwork.Filter filter =
+        (fromNodeId, _, envelope) ->
+            fromNodeId == 2 && !envelope.getRaft().hasSnapshotAck()
+                ? SimulatedNetwork.Filter.DROP
+                : SimulatedNetwork.Filter.PASS;
+    cluster.network.addFilter(filter);
+    cluster.runForMillis(3_000);
+    cluster.network.removeFilter(filter);
+
+    cluster.verifyStores();
+    assertThat(chunks.stream().map(SnapshotChunk::getTransferId).distinct()).hasSize(1);
+  }
+
   @Test
   void toleratesLostDuplicatedAndReorderedChunks() {
     TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
