@@ -8,4 +8,7 @@
 
 **Fix.** It asks all partitions of the slot map at once, and repeats that for slots that have moved.
 
-**Test.** `BatchCallsTest`.
+The batches then delayed single repairs beyond their timeout. A filter on a variable read each element's local variables in a round of its own, while it held the memory that repairs wait for.
+It now prefetches them, as a migration does.
+
+**Tests.** `BatchCallsTest`, `RepairLimitTest.batchFilterReadsLocalVariablesInFewRounds`.

@@ -19,8 +19,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.protocol.Batches;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.ElementMove;
+import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
@@ -131,6 +135,42 @@ class RepairLimitTest extends EngineFixture {
 
     assertThat(cluster.maxUnreservedPrefetchBytes).isLessThan(500_000);
     assertThat(cluster.statistics.maxAttemptCount).isLessThan(30);
+  }
+
+  @Test
+  void batchFilterReadsLocalVariablesInFewRounds() {
+    long key = startLoop(300, createTask("x"));
+    for (LeasedJob job : client.activateJobs("x")) {
+      Request.Builder request = client.startRequestForKey(key);
+      request
+          .getSetVariablesBuilder()
+          .setElementInstanceKey(job.getElementInstanceKey())
+          .setLocal(true)
+          .setVariables(TestClient.toJson("{'draft':'%s'}".formatted("x".repeat(1_000))));
+      client.sendAndExpectOk(request);
+    }
+    Request.Builder request = client.startRequest(Batches.HOME_SLOT);
+    BatchChange.Creation.Builder creation = request.getChangeBatchBuilder().getCreateBuilder();
+    creation
+        .addBoundsBuilder()
+        .addSlots(Slots.createRange(0, Slots.COUNT))
+        .setCounter(cluster.nextCounter);
+    creation
+        .getDefinitionBuilder()
+        .setCancel(true)
+        .getFilterBuilder()
+        .addVariablesBuilder()
+        .setField(FilterCondition.Field.VARIABLE)
+        .setVariableName("draft")
+        .setOperator(FilterCondition.Operator.IS_PRESENT);
+    cluster.missProbability = 1;
+    cluster.statistics.resetCounters();
+
+    client.sendAndExpectOk(request);
+    cluster.runFor(30_000);
+
+    assertThat(client.isRunning(key)).isFalse();
+    assertThat(cluster.statistics.maxAttemptCount).isLessThan(60);
   }
 
   /** Each confirmation of a new wait rewrites the instance's record, which must stay small. */

@@ -157,7 +157,11 @@ final class InstanceMatcher {
     if (searchesElement
         || !hasIncidentConditions.isEmpty()
         || !conditionsByVariableName.isEmpty()) {
-      List<Element> elements = new ElementSearch(process).listLiveElements();
+      ElementSearch search = new ElementSearch(process);
+      List<Element> elements = search.listLiveElements();
+      if (requiresIncident || !conditionsByVariableName.isEmpty()) {
+        search.prefetchRecords(elements, _ -> !conditionsByVariableName.isEmpty());
+      }
       if ((searchesElement && elements.stream().noneMatch(this::matchesElement))
           || !matchesState(process, elements, evaluation)) {
         return false;

@@ -134,7 +134,7 @@ public final class ElementSearch {
   /**
    * Loads the records of {@code elements} in one round of reads, since each miss repeats a repair.
    */
-  void prefetchRecords(Collection<Element> elements, Predicate<Element> readsColdVariables) {
+  public void prefetchRecords(Collection<Element> elements, Predicate<Element> readsColdVariables) {
     if (isLarge(process)) {
       List<ByteString> keys = new ArrayList<>();
       elements.forEach(
