@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
     name = "list",
     description = "Lists and counts running and ended instances, the newest first.")
 final class InstanceListCommand implements Callable<Integer> {
+  private static final String PARTIAL_OPTION = "allowPartialResults";
+
   @Mixin PageOptions page = new PageOptions();
   @Mixin ClientOptions client = new ClientOptions();
 
@@ -55,7 +57,7 @@ final class InstanceListCommand implements Callable<Integer> {
         .put("correlationKey", correlationKey)
         .put("businessId", businessId)
         .put("hasIncident", needsIncident ? Boolean.TRUE : null);
-    JsonNode result = client.runQuery("SearchInstances", search);
+    JsonNode result = searchInstances(search);
     long totalCount = result.at("/page/totalItems").asLong();
     if (!client.printsJson && totalCount == result.path("items").size()) {
       result.withObjectProperty("page").remove("endCursor");
@@ -65,6 +67,18 @@ final class InstanceListCommand implements Callable<Integer> {
         "%,d in all, as of %s".formatted(totalCount, result.at("/index/completeUntil").asText()));
     listOmissions(result).forEach(client::printNote);
     return 0;
+  }
+
+  /** The command names what the index lacks. A node of 0.4.0 would refuse the option. */
+  private JsonNode searchInstances(ObjectNode search) throws IOException {
+    try {
+      return client.runQuery("SearchInstances", search);
+    } catch (CommandException refusal) {
+      if (!String.valueOf(refusal.getMessage()).contains(PARTIAL_OPTION)) {
+        throw refusal;
+      }
+      return client.runQuery("SearchInstances", search.put(PARTIAL_OPTION, true));
+    }
   }
 
   /** Returns a sentence for each kind of history that the index's {@code page} lacks. */

@@ -4,6 +4,7 @@ import static io.tierflow.history.store.Column.ACTIVATION_TIME;
 import static io.tierflow.history.store.Column.CHECKPOINT;
 import static io.tierflow.history.store.Column.END_TIME;
 import static io.tierflow.history.store.Column.GAP_CHECKPOINT;
+import static io.tierflow.history.store.Column.GAP_END_TIME;
 import static io.tierflow.history.store.Column.INCIDENT_COUNT;
 import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.ROOT_INSTANCE_KEY;
@@ -90,7 +91,35 @@ public final class IndexMerge {
           target.limitLog(output);
         }
       }
+      merge.fillGaps(input, output);
+      output.commitTransaction();
     }
+  }
+
+  /** The target's gaps before the source's cursor are filled, but for the source's own. */
+  private void fillGaps(Session input, Session output) throws SQLException {
+    if (!output.hasTable(Table.GAP)) {
+      return;
+    }
+    Row status = callSource(() -> new Tables(input).getStatus());
+    List<Row> sourceGaps =
+        callSource(() ->
+            input.hasTable(Table.GAP) ? input.queryRows(Table.GAP, Sql.createSql("")) : List.of());
+    long lastGap = status.getNumber(GAP_CHECKPOINT);
+    if (lastGap > 0 && sourceGaps.stream().noneMatch(gap -> gap.getKey() == lastGap)) {
+      return;
+    }
+    long checkpoint = Math.min(maxCheckpoint, status.getNumber(CHECKPOINT));
+    List<Row> filledGaps =
+        rows.selectRows(Table.GAP, Sql.createSql("WHERE " + GAP_CHECKPOINT + " <= ?", checkpoint));
+    if (filledGaps.stream().allMatch(gap -> Long.valueOf(0).equals(gap.getValue(GAP_END_TIME)))) {
+      return;
+    }
+    filledGaps.forEach(gap -> gap.setNumber(GAP_END_TIME, 0));
+    for (Row gap : sourceGaps) {
+      rows.getOrCreateRow(Table.GAP, gap.getId()).copyValues(gap);
+    }
+    tables.flushChanges();
   }
 
   private static List<Row> readDefinitions(Session input) throws SQLException {

@@ -183,6 +183,7 @@ public final class IndexSink implements EventSink {
   private void setResolvedTime(long timeMillis) throws SQLException {
     if (timeMillis > 0) {
       new Retention(session, tables, limits).recordTimeStep(timeMillis);
+      gaps.recordGapEnds(timeMillis);
       tables.getStatus().setNumber(RESOLVED_TIME, timeMillis);
     }
   }

@@ -40,9 +40,6 @@ final class Tables {
 
   private static final int ROWS_PER_DELETION = 1024;
 
-  private static final String IS_COUNTED =
-      "state <> 'ACTIVE' AND type <> '" + Table.LOOP_BODY_TYPE + "'";
-
   @FunctionalInterface
   interface ChunkChange {
     void changeChunk(List<Row> chunk) throws SQLException;
@@ -187,20 +184,20 @@ final class Tables {
   }
 
   private void countElement(Row element, int sign) throws SQLException {
-    if (!element.getText(STATE).equals(ACTIVE)
-        && !element.getText(Column.TYPE).equals(Table.LOOP_BODY_TYPE)) {
-      getEndedTotal(
+    if (!element.getText(STATE).equals(ACTIVE)) {
+      new EndedGroup(
               element.getNumber(DEFINITION_KEY),
               element.getText(ELEMENT_ID),
-              findInstance(element.getOwnerKey()))
-          .addNumber(getEndedColumn(element.getText(STATE)), sign);
+              element.getText(STATE),
+              element.getText(Column.TYPE))
+          .addCount(rows, getState(findInstance(element.getOwnerKey())), sign);
     }
   }
 
   /**
-   * Version 0.4.0 counts the bodies of loops, and can write again after a rollback. So each later
-   * writer leaves its epoch in an empty total of the definition 0, and counts the ended elements
-   * again unless the previous writer has left one.
+   * Version 0.4.0 does not correct the totals for loops, and can write again after a rollback. So
+   * each later writer leaves its epoch in an empty total of the definition 0, and counts the ended
+   * elements again unless the previous writer has left one.
    */
   void recountAfterOlderWriter(long writerEpoch) throws SQLException {
     Sql deletion = Sql.formatSql("DELETE FROM %s", Table.ENDED_ELEMENT_TOTAL);
@@ -219,16 +216,12 @@ final class Tables {
   private void countEndedElements() throws SQLException {
     Sql query =
         Sql.formatSql(
-            "SELECT ended.definition_key, element_id, ended.state, coalesce(owner.state, ''), count(*) FROM (SELECT * FROM %s WHERE %s) AS ended LEFT JOIN %s AS owner USING (instance_key) GROUP BY 1, 2, 3, 4",
-            Table.ELEMENT, IS_COUNTED, Table.INSTANCE);
+            "SELECT ended.definition_key, element_id, ended.state, type, count(*), coalesce(owner.state, '') FROM %s AS ended LEFT JOIN %s AS owner USING (instance_key) WHERE ended.state <> 'ACTIVE' GROUP BY 1, 2, 3, 4, 6",
+            Table.ELEMENT, Table.INSTANCE);
     for (List<@Nullable Object> group : session.queryValues(query)) {
-      getEndedTotal(
-              (Long) requireNonNull(group.get(0)),
-              (String) requireNonNull(group.get(1)),
-              (String) requireNonNull(group.get(3)))
-          .addNumber(
-              getEndedColumn((String) requireNonNull(group.get(2))),
-              (Long) requireNonNull(group.get(4)));
+      EndedGroup.parseGroup(group)
+          .addCount(
+              rows, (String) requireNonNull(group.get(5)), (Long) requireNonNull(group.get(4)));
     }
   }
 
@@ -239,37 +232,43 @@ final class Tables {
     }
     Sql query =
         Sql.formatSql(
-            "SELECT definition_key, element_id, state, count(*) FROM %s WHERE %s AND %s GROUP BY 1, 2, 3",
-            Table.ELEMENT, Sql.createSql("instance_key = ?", oldInstance.getKey()), IS_COUNTED);
-    for (List<@Nullable Object> group : session.queryValues(query)) {
-      long definitionKey = (Long) requireNonNull(group.get(0));
-      String elementId = (String) requireNonNull(group.get(1));
-      Column column = getEndedColumn((String) requireNonNull(group.get(2)));
-      long count = (Long) requireNonNull(group.get(3));
-      getEndedTotal(definitionKey, elementId, oldInstance).addNumber(column, -count);
-      getEndedTotal(definitionKey, elementId, newInstance).addNumber(column, count);
+            "SELECT definition_key, element_id, state, type, count(*) FROM %s WHERE %s AND state <> 'ACTIVE' GROUP BY 1, 2, 3, 4",
+            Table.ELEMENT, Sql.createSql("instance_key = ?", oldInstance.getKey()));
+    for (List<@Nullable Object> values : session.queryValues(query)) {
+      EndedGroup group = EndedGroup.parseGroup(values);
+      long count = (Long) requireNonNull(values.get(4));
+      group.addCount(rows, getState(oldInstance), -count);
+      group.addCount(rows, getState(newInstance), count);
     }
   }
 
   /**
    * The elements of a deleted instance have a group without a state, until they are deleted too.
    */
-  private Row getEndedTotal(long definitionKey, String elementId, @Nullable Row instance)
-      throws SQLException {
-    return getEndedTotal(definitionKey, elementId, instance == null ? "" : instance.getText(STATE));
+  private static String getState(@Nullable Row instance) {
+    return instance == null ? "" : instance.getText(STATE);
   }
 
-  private Row getEndedTotal(long definitionKey, String elementId, String state)
-      throws SQLException {
-    return rows.getOrCreateRow(
-            Table.ENDED_ELEMENT_TOTAL,
-            new RowId(definitionKey, StoredText.hashText(state + " " + elementId)))
-        .setText(ELEMENT_ID, elementId)
-        .setText(STATE, state);
-  }
+  /** Ended elements that count in the same column of {@link Table#ENDED_ELEMENT_TOTAL}. */
+  private record EndedGroup(long definitionKey, String elementId, String state, String type) {
+    static EndedGroup parseGroup(List<@Nullable Object> values) {
+      return new EndedGroup(
+          (Long) requireNonNull(values.get(0)),
+          (String) requireNonNull(values.get(1)),
+          (String) requireNonNull(values.get(2)),
+          (String) requireNonNull(values.get(3)));
+    }
 
-  private static Column getEndedColumn(String elementState) {
-    return elementState.equals("COMPLETED") ? COMPLETED_COUNT : TERMINATED_COUNT;
+    void addCount(RowCache rows, String instanceState, long count) throws SQLException {
+      long hash = StoredText.hashText(instanceState + " " + elementId);
+      for (int sign : type.equals(Table.LOOP_BODY_TYPE) ? List.of(1, -1) : List.of(1)) {
+        rows.getOrCreateRow(Table.ENDED_ELEMENT_TOTAL, new RowId(sign * definitionKey, hash))
+            .setText(ELEMENT_ID, elementId)
+            .setText(STATE, instanceState)
+            .addNumber(
+                state.equals("COMPLETED") ? COMPLETED_COUNT : TERMINATED_COUNT, sign * count);
+      }
+    }
   }
 
   private void countIncident(Row incident, int sign) throws SQLException {

@@ -3,6 +3,7 @@ package io.tierflow.history.search;
 import static io.tierflow.history.store.Sql.formatSql;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what an answer can lack: recent changes, deleted history, or instances of a lower level. */
 final class Coverage {
+  /**
+   * The property of a request that accepts an answer which the property {@code index} qualifies.
+   */
+  static final String PARTIAL_OPTION = "allowPartialResults";
+
   private final Session session;
   private final Row status;
 
@@ -82,6 +88,34 @@ final class Coverage {
         "This search needs the history level `%s`, but the instances have a lower one"
             .formatted(level.name().toLowerCase(Locale.ROOT)));
     return view;
+  }
+
+  /** Refuses if {@code index}, the property of an answer, names instances that it omits. */
+  static void requireLevel(ObjectNode index, Level level) {
+    JsonNode omittedIds = index.path("omittedProcessDefinitionIds");
+    SearchException.requireCondition(
+        omittedIds.isEmpty(),
+        "This search needs the history level `%s`, but instances of %s have a lower one. Filter by another process, a version or an instance, or send \"%s\": true"
+            .formatted(
+                level.name().toLowerCase(Locale.ROOT),
+                omittedIds.valueStream().limit(10).toList(),
+                PARTIAL_OPTION));
+  }
+
+  /**
+   * Returns whether a gap can have removed matches. It refuses a search for ended items alone,
+   * unless {@code allowsPartialResults}. Any other must still find the running instances.
+   */
+  boolean checkGaps(Entity entity, Filter filter, boolean allowsPartialResults)
+      throws SQLException {
+    GapCoverage gaps = new GapCoverage(session, entity, filter);
+    GapCoverage.TimeRange gap = gaps.findGap(status);
+    if (gap != null && !allowsPartialResults && !gaps.allowsOpenItems()) {
+      throw SearchException.createRefusal(
+          "The index has missed events, so it lacks some items that ended %s. Exclude that time in the filter, or send \"%s\": true"
+              .formatted(gap.describeRange(), PARTIAL_OPTION));
+    }
+    return gap != null;
   }
 
   /** Returns the property {@code index} of a search for {@code entity}. */

@@ -56,7 +56,8 @@ final class Pages {
   }
 
   /** Returns {@code items} and {@code page} of the answer. */
-  ObjectNode readPage(Planner planner, Filter filter, long totalCount) throws SQLException {
+  ObjectNode readPage(Planner planner, Filter filter, long totalCount, boolean isCountLowerBound)
+      throws SQLException {
     List<List<@Nullable Object>> rows =
         totalCount > offset ? readRows(planner, filter, totalCount) : List.of();
     ItemChecks.verifyItems(planner.session(), entity, rows);
@@ -69,7 +70,7 @@ final class Pages {
     answer
         .putObject("page")
         .put("totalItems", totalCount)
-        .put("hasMoreTotalItems", false)
+        .put("hasMoreTotalItems", isCountLowerBound)
         .put("startCursor", rows.isEmpty() ? null : ordering.encodeCursor(rows.getFirst()))
         .put("endCursor", rows.isEmpty() ? null : ordering.encodeCursor(rows.getLast()));
     return answer;

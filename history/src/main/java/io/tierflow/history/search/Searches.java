@@ -99,14 +99,25 @@ public final class Searches {
         new Filter(
             Stream.concat(scope.stream(), parsed.conditions().stream()).toList(), parsed.level());
     Pages pages = new Pages(entity, request);
+    boolean allowsPartialResults = takePartialOption(request);
     request.rejectUnreadValues();
     return runInSnapshot((session, coverage) -> {
       Planner planner = new Planner(database, session, fewRowCount);
       ObjectNode index = coverage.describeSearchCoverage(entity, filter);
+      if (!allowsPartialResults) {
+        Coverage.requireLevel(index, filter.level());
+      }
+      boolean canLackItems =
+          coverage.checkGaps(entity, filter, allowsPartialResults)
+              || !index.path("omittedProcessDefinitionIds").isEmpty();
       Filter resolved = planner.resolveTokenSets(filter);
       long totalCount = new Totals(planner).countItems(entity, resolved);
-      return pages.readPage(planner, resolved, totalCount).set("index", index);
+      return pages.readPage(planner, resolved, totalCount, canLackItems).set("index", index);
     });
+  }
+
+  private static boolean takePartialOption(RequestObject request) {
+    return Boolean.TRUE.equals(request.takeBoolean(Coverage.PARTIAL_OPTION));
   }
 
   /** GET /v2/ENTITIES/KEY. */
@@ -131,13 +142,15 @@ public final class Searches {
   public ObjectNode countDefinitionElements(long definitionKey, byte[] body) {
     RequestObject request = RequestObject.parseBody(body);
     RequestObject filterObject = request.takeObject("filter");
+    boolean allowsPartialResults = takePartialOption(request);
     request.rejectUnreadValues();
-    return countElements(Column.DEFINITION_KEY, definitionKey, filterObject);
+    return countElements(Column.DEFINITION_KEY, definitionKey, filterObject, allowsPartialResults);
   }
 
   /** GET /v2/process-instances/KEY/statistics/element-instances. */
   public ObjectNode countInstanceElements(long instanceKey) {
-    return countElements(Column.INSTANCE_KEY, instanceKey, new RequestObject("filter", null));
+    return countElements(
+        Column.INSTANCE_KEY, instanceKey, new RequestObject("filter", null), false);
   }
 
   /** Reads only the tables of totals. The processes with the most running instances come first. */
@@ -157,7 +170,8 @@ public final class Searches {
                 .toList()));
   }
 
-  private ObjectNode countElements(Column scopeColumn, long key, RequestObject filterObject) {
+  private ObjectNode countElements(
+      Column scopeColumn, long key, RequestObject filterObject, boolean allowsPartialResults) {
     Filter filter = FilterParser.parseFilter(Entity.PROCESS_INSTANCE, database, filterObject);
     Sql scope = Sql.createSql(scopeColumn + " = ?", key);
     Filter scopeFilter =
@@ -167,6 +181,9 @@ public final class Searches {
     return runInSnapshot((session, coverage) -> {
       Planner planner = new Planner(database, session, fewRowCount);
       ObjectNode index = coverage.describeCoverage(scopeFilter, filter.level(), true);
+      if (!allowsPartialResults) {
+        Coverage.requireLevel(index, filter.level());
+      }
       if (filter.level() == Level.INSTANCES) {
         // Below this level, ended elements are not counted.
         index = coverage.describeCoverage(scopeFilter, Level.ELEMENTS, false);
@@ -176,7 +193,9 @@ public final class Searches {
           "items",
           new Totals(planner)
               .countByElement(
-                  scope, scopeColumn == Column.DEFINITION_KEY, planner.resolveTokenSets(filter)));
+                  scope,
+                  scopeColumn == Column.DEFINITION_KEY ? key : null,
+                  planner.resolveTokenSets(filter)));
       return answer.set("index", index);
     });
   }

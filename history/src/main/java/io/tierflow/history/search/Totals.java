@@ -69,23 +69,26 @@ final class Totals {
    * Returns the counts by element id of the instances that match {@code filter}.
    *
    * @param scope a condition on definition_key or instance_key, which every counted row must meet
-   * @param isDefinition whether the scope is a definition. An ended element counts for the one in
-   *     which it ended, even if its instance has migrated since
+   * @param definitionKey that of the scope, or null for an instance. An ended element counts for
+   *     the one in which it ended, even if its instance has migrated since
    */
-  ArrayNode countByElement(Sql scope, boolean isDefinition, Filter filter) throws SQLException {
+  ArrayNode countByElement(Sql scope, @Nullable Long definitionKey, Filter filter)
+      throws SQLException {
     Sql rowTest =
         filter.conditions().isEmpty()
             ? scope
             : Sql.joinWithAnd(List.of(scope, testInstance(filter)));
     Sql active =
-        isDefinition && filter.readsOnly(ELEMENT_GROUP)
+        definitionKey != null && filter.readsOnly(ELEMENT_GROUP)
             ? formatSql("%s WHERE %s AND %s", TOKEN_TOTALS, scope, filter.toSql())
             : formatSql("%s AS counted WHERE %s", Table.TOKEN_VIEW, rowTest);
     Sql ended =
-        isDefinition && filter.readsOnly(Set.of(Column.STATE))
+        definitionKey != null && filter.readsOnly(Set.of(Column.STATE))
             ? formatSql(
                 "completed_count, terminated_count, 0 FROM %s AS item WHERE %s AND %s",
-                Table.ENDED_ELEMENT_TOTAL, scope, filter.toSql())
+                Table.ENDED_ELEMENT_TOTAL,
+                createSql("definition_key IN (?, ?)", definitionKey, -definitionKey),
+                filter.toSql())
             : formatSql(
                 "CASE state WHEN 'COMPLETED' THEN 1 ELSE 0 END, CASE state WHEN 'TERMINATED' THEN 1 ELSE 0 END, 0 FROM %s AS counted WHERE type <> '%s' AND %s",
                 Table.ELEMENT, Table.LOOP_BODY_TYPE, rowTest);

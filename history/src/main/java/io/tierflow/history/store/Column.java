@@ -100,6 +100,9 @@ public enum Column {
   /** The stream's time before and after a step forward. */
   TIME_BEFORE_STEP(Type.NUMBER),
   TIME_AFTER_STEP(Type.NUMBER),
+  /** What ended between these times can be missing. The end is null until the stream has a time. */
+  GAP_START_TIME(Type.NUMBER),
+  GAP_END_TIME(Type.NULLABLE_NUMBER),
   /** The index has every event that was committed before this time. */
   RESOLVED_TIME(Type.NULLABLE_NUMBER),
   /** The checkpoint of the last gap. */

@@ -1,13 +1,20 @@
 package io.tierflow.history.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
 
 /**
@@ -17,10 +24,15 @@ import org.sqlite.SQLiteErrorCode;
 public final class RowChecksums {
   static final String COLUMN = "row_checksum";
 
+  private static final Logger LOG = LoggerFactory.getLogger(RowChecksums.class);
+
   private static final int SCRUBBED_ROWS_PER_TABLE = 64;
+  private static final int SCRUB_TIME_DIVISOR = 50;
+  private static final long MAX_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final RowCache.RowId FIRST_ID = new RowCache.RowId(Long.MIN_VALUE, Long.MIN_VALUE);
 
   private final Map<Table, RowCache.RowId> lastScrubbedIds = new EnumMap<>(Table.class);
+  private long lastScrubNanos = System.nanoTime();
 
   /** Returns an exception for which {@link SqliteDatabase#isDamage} holds. */
   public static SQLException createDamage(String tableName) {
@@ -60,17 +72,67 @@ public final class RowChecksums {
     session.executeUpdate(Sql.formatSql("PRAGMA user_version = %s", epoch));
   }
 
-  /** Verifies the next rows of each table, because a filter or a count returns no row to verify. */
+  /**
+   * Verifies the next rows of each table and their entries in the secondary indexes, because a
+   * filter or a count returns no row to verify. It takes a share of the time since its last call.
+   */
   public void scrubRows(Session session) throws SQLException {
-    for (Table table : Table.values()) {
-      if (session.hasChecksums(table)) {
-        List<Row> rows =
-            session.queryRowsAfter(
-                table, lastScrubbedIds.getOrDefault(table, FIRST_ID), SCRUBBED_ROWS_PER_TABLE);
-        lastScrubbedIds.put(
-            table, rows.size() < SCRUBBED_ROWS_PER_TABLE ? FIRST_ID : rows.getLast().getId());
+    if (!session.hasChecksums(Table.STATUS)) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    long budgetNanos = Math.min(startNanos - lastScrubNanos, MAX_IDLE_NANOS) / SCRUB_TIME_DIVISOR;
+    Set<Object> indexNames = Schema.queryIndexNames(session);
+    List<Table> tables = new ArrayList<>(List.of(Table.values()));
+    tables.removeIf(table -> !session.hasChecksums(table));
+    do {
+      for (Table table : List.copyOf(tables)) {
+        if (!scrubNextRows(session, table, indexNames)) {
+          tables.remove(table);
+        }
+      }
+    } while (!tables.isEmpty() && System.nanoTime() - startNanos < budgetNanos);
+    lastScrubNanos = System.nanoTime();
+  }
+
+  /** Returns false at the table's end. */
+  private boolean scrubNextRows(Session session, Table table, Set<Object> indexNames)
+      throws SQLException {
+    RowCache.RowId after = lastScrubbedIds.getOrDefault(table, FIRST_ID);
+    List<Row> rows = session.queryRowsAfter(table, after, SCRUBBED_ROWS_PER_TABLE);
+    for (Index index : rows.isEmpty() ? List.<Index>of() : Index.getIndexes(table)) {
+      if (indexNames.contains(index.getName()) && lacksEntry(session, index, after)) {
+        // The rows are intact, so no history is lost.
+        LOG.error("An entry of {} has been altered. It is created again", index.getName());
+        session.executeUpdate(Sql.formatSql("REINDEX %s", index.getName()));
       }
     }
+    boolean hasMore = rows.size() == SCRUBBED_ROWS_PER_TABLE;
+    lastScrubbedIds.put(table, hasMore ? rows.getLast().getId() : FIRST_ID);
+    return hasMore;
+  }
+
+  private static boolean lacksEntry(Session session, Index index, RowCache.RowId after)
+      throws SQLException {
+    Table table = index.table();
+    String key = table.getOwnerColumn() + ", " + table.getKeyColumns().getLast();
+    String predicate = index.predicate().isEmpty() ? "TRUE" : index.predicate();
+    String isEqual =
+        Stream.concat(index.columns().stream(), table.getKeyColumns().stream())
+            .map(column ->
+                Index.isPrefixIndexed(column)
+                    ? Index.selectPrefix("entry." + column)
+                        + " = "
+                        + Index.selectPrefix("item." + column)
+                    : "entry." + column + " IS item." + column)
+            .collect(joining(" AND "));
+    String query =
+        """
+        SELECT count(*) FROM (SELECT * FROM %1$s WHERE (%2$s) > (?, ?) ORDER BY %2$s LIMIT %3$d) AS item
+        WHERE %4$s AND NOT EXISTS (SELECT 1 FROM %1$s AS entry INDEXED BY %5$s WHERE %4$s AND %6$s)
+        """
+            .formatted(table, key, SCRUBBED_ROWS_PER_TABLE, predicate, index.getName(), isEqual);
+    return session.queryNumber(Sql.createSql(query, after.ownerKey(), after.key()), 0) > 0;
   }
 
   /** It omits the writer's epoch, which is changed in SQL. */

@@ -45,6 +45,7 @@ public final class Schema {
   public static void createAddedTables(Database database, Session session) throws SQLException {
     createTable(database, session, Table.ANCESTOR);
     createTable(database, session, Table.TIME_STEP);
+    createTable(database, session, Table.GAP);
   }
 
   /** Requires the tables. */
@@ -89,7 +90,7 @@ public final class Schema {
   }
 
   /** Only SQLite defers indexes. */
-  private static Set<Object> queryIndexNames(Session session) throws SQLException {
+  static Set<Object> queryIndexNames(Session session) throws SQLException {
     return session
         .queryValues(Sql.createSql("SELECT name FROM sqlite_schema WHERE type = 'index'"))
         .stream()

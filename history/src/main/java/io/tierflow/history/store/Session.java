@@ -87,6 +87,15 @@ public final class Session implements AutoCloseable {
             after.key()));
   }
 
+  /** An export of 0.4.0 does not create the added tables, and a reader can lack their privilege. */
+  public boolean hasTable(Table table) throws SQLException {
+    String query =
+        connection instanceof SQLiteConnection
+            ? "SELECT count(*) FROM sqlite_schema WHERE name = ?"
+            : "SELECT count(*) WHERE has_table_privilege(to_regclass(?), 'SELECT')";
+    return queryNumber(Sql.createSql(query, table.toString()), 0) > 0;
+  }
+
   /** PostgreSQL has checksums of pages. Version 0.4.0 inserts positions without naming columns. */
   public boolean hasChecksums(Table table) {
     return connection instanceof SQLiteConnection && table != Table.POSITION;

@@ -31,6 +31,8 @@ import static io.tierflow.history.store.Column.FOLLOW_UP_TIME;
 import static io.tierflow.history.store.Column.FORMAT_VERSION;
 import static io.tierflow.history.store.Column.FORM_KEY;
 import static io.tierflow.history.store.Column.GAP_CHECKPOINT;
+import static io.tierflow.history.store.Column.GAP_END_TIME;
+import static io.tierflow.history.store.Column.GAP_START_TIME;
 import static io.tierflow.history.store.Column.GROUP_HASH;
 import static io.tierflow.history.store.Column.INCIDENT_COUNT;
 import static io.tierflow.history.store.Column.INCIDENT_KEY;
@@ -185,7 +187,11 @@ public enum Table {
   /** Summarizes TOKEN_SET. */
   ELEMENT_TOTAL(
       List.of(DEFINITION_KEY, ELEMENT_HASH), List.of(ELEMENT_ID, INSTANCE_COUNT, ACTIVE_COUNT)),
-  /** Groups of the ended rows of ELEMENT. STATE is that of their instances. */
+  /**
+   * Groups of the ended rows of ELEMENT. STATE is that of their instances. They include the bodies
+   * of loops, which 0.4.0 subtracts again after a rollback. The group of the negated DEFINITION_KEY
+   * has those with negative counts.
+   */
   ENDED_ELEMENT_TOTAL(
       List.of(DEFINITION_KEY, GROUP_HASH),
       List.of(ELEMENT_ID, STATE, COMPLETED_COUNT, TERMINATED_COUNT)),
@@ -196,6 +202,8 @@ public enum Table {
   ANCESTOR(List.of(CLUSTER_ID, SEQUENCE_NUMBER), List.of(ANCESTOR_CLUSTER_ID, CHECKPOINT)),
   /** The forward steps of the stream's time within the retention, which do not count toward it. */
   TIME_STEP(List.of(SEQUENCE_NUMBER), List.of(TIME_BEFORE_STEP, TIME_AFTER_STEP)),
+  /** Each gap. One that has lost nothing, or that a merge has filled, ends at 0. */
+  GAP(List.of(GAP_CHECKPOINT), List.of(GAP_START_TIME, GAP_END_TIME)),
   /** One row. CLUSTER_ID, TIMELINE_ID and CHECKPOINT are the cursor. */
   STATUS(
       List.of(FORMAT_VERSION),

@@ -533,7 +533,7 @@ public abstract class IndexContract {
 
   List<JsonNode> listItems(Entity entity) {
     List<JsonNode> items = new ArrayList<>();
-    ObjectNode request = MAPPER.createObjectNode();
+    ObjectNode request = MAPPER.createObjectNode().put("allowPartialResults", true);
     JsonNode answer;
     do {
       answer = runSearch(entity, request);

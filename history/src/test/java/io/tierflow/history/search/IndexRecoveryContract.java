@@ -1,6 +1,8 @@
 package io.tierflow.history.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.history.index.IndexSink;
@@ -148,6 +150,107 @@ public abstract class IndexRecoveryContract extends IndexContract {
     assertThat(listItems(Entity.PROCESS_INSTANCE))
         .hasSizeLessThan(instanceCount)
         .allMatch(item -> item.get("endDate").isNull());
+  }
+
+  @Test
+  void refusesOrMarksTheSearchesThatAGapAffects() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.runCheckpoints(8);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    String start = HistoryModel.formatTime(true, cluster.getTimeMillis());
+    cluster.runCheckpoints(8);
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    String end = HistoryModel.formatTime(true, cluster.getTimeMillis());
+    cluster.runCheckpoints(4);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+
+    for (String filter :
+        List.of(
+            "'state':'COMPLETED'",
+            "'state':{'$neq':'ACTIVE'}",
+            "'endDate':{'$gt':'" + start + "'}")) {
+      assertThatThrownBy(() -> searchInstances(filter, false))
+          .hasMessageContaining("missed events");
+      assertThat(searchInstances(filter, true).at("/page/hasMoreTotalItems").asBoolean()).isTrue();
+    }
+    assertThat(searchInstances("", false).at("/page/hasMoreTotalItems").asBoolean()).isTrue();
+    JsonNode key = listItems(Entity.PROCESS_INSTANCE).getFirst().get("processInstanceKey");
+    for (String filter :
+        List.of(
+            "'state':'ACTIVE'",
+            "'endDate':{'$exists':false}",
+            "'endDate':{'$lt':'" + start + "'}",
+            "'endDate':{'$gt':'" + end + "'}",
+            "'state':'COMPLETED','startDate':{'$gt':'" + end + "'}",
+            "'state':'COMPLETED','processInstanceKey':" + key)) {
+      assertThat(searchInstances(filter, false).at("/page/hasMoreTotalItems").asBoolean())
+          .as(filter)
+          .isFalse();
+    }
+    long endedCount =
+        new HistoryModel(cluster.getEvents())
+            .findItems(
+                Entity.PROCESS_INSTANCE, item -> item.path("endDate").asText("").compareTo(end) > 0)
+            .size();
+    assertThat(
+            searchInstances("'endDate':{'$gt':'" + end + "'}", false)
+                .at("/page/totalItems")
+                .asLong())
+        .isEqualTo(endedCount);
+  }
+
+  /** After a rollback, version 0.4.0 subtracts each ended element from its definition's totals. */
+  @Test
+  void totalsOfADefinitionIncludeTheBodiesOfLoops() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.ELEMENTS);
+    cluster.runCheckpoints(12);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+
+    try (Session session = new Session(database.openWriter())) {
+      String ended = "SELECT count(*) FROM history_element WHERE state <> 'ACTIVE'";
+      String total =
+          "SELECT sum(completed_count + terminated_count) FROM history_ended_element_total WHERE definition_key > 0";
+      assertThat(
+              session.queryNumber(Sql.createSql(ended + " AND type = ?", Table.LOOP_BODY_TYPE), 0))
+          .isPositive();
+      assertThat(session.queryNumber(Sql.createSql(total), 0))
+          .isEqualTo(session.queryNumber(Sql.createSql(ended), 0));
+    }
+  }
+
+  /** Version 0.4.0 stores only the checkpoint of a gap. */
+  @Test
+  void datesAGapOfThePreviousRelease() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
+    cluster.runCheckpoints(4);
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(8);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    String filter =
+        "'endDate':{'$gte':'" + HistoryModel.formatTime(true, cluster.getTimeMillis()) + "'}";
+    try (Session session = new Session(database.openWriter())) {
+      session.executeUpdate(Sql.formatSql("DROP TABLE %s", Table.GAP));
+      session.commitTransaction();
+    }
+    assertThatThrownBy(() -> searchInstances(filter, false)).hasMessageContaining("unknown time");
+
+    cluster.runCheckpoints(1);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+
+    assertThat(searchInstances(filter, false).at("/page/hasMoreTotalItems").asBoolean()).isFalse();
+    assertThatThrownBy(() -> searchInstances("'state':'COMPLETED'", false))
+        .hasMessageContaining("until");
+  }
+
+  JsonNode searchInstances(String conditions, boolean allowsPartialResults) {
+    String body =
+        "{'filter':{%s},'allowPartialResults':%s}".formatted(conditions, allowsPartialResults);
+    return new Searches(database, Duration.ofMinutes(1))
+        .searchItems(Entity.PROCESS_INSTANCE, body.replace('\'', '"').getBytes(UTF_8));
   }
 
   private void writeResolvedTime(FakeCluster cluster, RetentionLimits limits, Duration offset)

@@ -131,7 +131,13 @@ class SearchRefusalTest {
   void refusesOrNamesWhatALowerLevelOmits(Entity entity, String request, String level) {
     assertRefused(
         () -> runSearch(lowest, entity, request), Reason.INVALID_REQUEST, "level `" + level + "`");
-    assertThat(runSearch(mixed, entity, request).at("/index/omittedProcessDefinitionIds"))
+    assertRefused(
+        () -> runSearch(mixed, entity, request), Reason.INVALID_REQUEST, "\"depot\", \"shipment\"");
+    String option = request.equals("{}") ? "" : ",";
+    JsonNode partial =
+        runSearch(mixed, entity, "{'allowPartialResults': true" + option + request.substring(1));
+    assertThat(partial.at("/page/hasMoreTotalItems").asBoolean()).isTrue();
+    assertThat(partial.at("/index/omittedProcessDefinitionIds"))
         .extracting(JsonNode::asText)
         .containsExactly("depot", "shipment");
   }

@@ -3,6 +3,7 @@ package io.tierflow.history.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.history.index.FullIndexSink;
 import io.tierflow.history.index.IndexFullException;
 import io.tierflow.history.index.IndexHost;
@@ -168,6 +169,29 @@ class SqliteIndexTest extends IndexRecoveryContract {
     }
   }
 
+  @Test
+  void mergeFillsAGapThatTheSourceHasRead() throws Exception {
+    Database target = database;
+    Database source = new SqliteDatabase(directory.resolve("source.db"));
+    FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
+    cluster.runCheckpoints(8);
+    database = source;
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    JsonNode expectedPage = searchInstances("'state':'COMPLETED'", false).get("page");
+    database = target;
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    assertThatThrownBy(() -> searchInstances("'state':'COMPLETED'", false))
+        .hasMessageContaining("missed events");
+
+    IndexMerge.mergeHistory(source, target, Long.MAX_VALUE);
+
+    assertThat(searchInstances("'state':'COMPLETED'", false).get("page")).isEqualTo(expectedPage);
+  }
+
   /** The second index began after the first had stopped, and either can be the one that goes on. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -290,6 +314,36 @@ class SqliteIndexTest extends IndexRecoveryContract {
       assertThatThrownBy(() -> sink.writeResponses(List.of()))
           .isInstanceOfSatisfying(
               IOException.class, e -> assertThat(SqliteDatabase.isDamage(e)).isTrue());
+    }
+  }
+
+  /** The index is built from other values, and then gets its definition back. */
+  @Test
+  void alteredEntryOfASecondaryIndexIsRepairedWithoutALossOfRows() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.runCheckpoints(2);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    String name = "history_instance_by_start_time";
+    String definition = "CREATE INDEX " + name + " ON history_instance (%s, instance_key)";
+    executeUpdates(
+        "DROP INDEX " + name,
+        definition.formatted("checkpoint"),
+        "PRAGMA writable_schema = ON",
+        "UPDATE sqlite_schema SET sql = '%s' WHERE name = '%s'"
+            .formatted(definition.formatted("start_time"), name));
+    assertThat(checkIntegrity()).contains(name);
+
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      sink.writeResponses(List.of());
+    }
+
+    assertThat(checkIntegrity()).isEqualTo("[[ok]]");
+    assertHasAllEvents(cluster);
+  }
+
+  private String checkIntegrity() throws SQLException {
+    try (Session session = new Session(database.openWriter())) {
+      return session.queryValues(Sql.createSql("PRAGMA integrity_check")).toString();
     }
   }
 

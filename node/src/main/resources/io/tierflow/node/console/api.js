@@ -27,6 +27,10 @@ export async function sendRequest(method, path, body, reviver) {
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   });
   const json = response.status === 204 ? null : JSON.parse(await response.text(), reviver);
+  // The views show what the property `index` of such an answer says. A node of 0.4.0 lacks the option.
+  if (response.status === 400 && typeof body === 'object' && !('allowPartialResults' in body) && json.detail?.includes('"allowPartialResults"')) {
+    return sendRequest(method, path, { ...body, allowPartialResults: true }, reviver);
+  }
   if (!response.ok) {
     throw Object.assign(new Error(json.detail), { status: response.status, hasSentToken: !!token });
   }

@@ -1,0 +1,28 @@
+# Searches that the index cannot answer in full
+
+## Problem
+
+After a gap, or beside instances of a lower level, a search got 200 with too few items. Only the property `index` showed that, and stock clients ignore it.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse every search that can lack an item | Each promotion of a standby is a gap. A search by business id would then fail for the whole retention, although it is mostly for a running instance |
+| Refuse only an empty answer | A client that polls for a new instance gets 400 until the index has it |
+| Only set `hasMoreTotalItems` | Stock clients expose it, but a count of completed instances stays too low |
+| **Refuse for a level, and for a gap if only ended items can match. Otherwise set `hasMoreTotalItems`** | Chosen |
+
+A table has each gap's times: from the index's time before it to the stream's first time after it. A restore that the index had passed loses nothing, and a merge fills the gaps before its source's cursor.
+A gap of 0.4.0 has only a checkpoint, so the next end of an instance dates it. Dating it by the upgrade would have refused searches for a week after a gap of long ago.
+
+The filter's own SQL decides whether it can match in a gap. It runs on each ended state, and on the gap's ends and the neighbors of its operands. A second interpreter of filters could disagree with the first.
+
+The console and the command line show the omissions, and repeat a refused search with `allowPartialResults`. They do not send it at once, because an index of 0.4.0 refuses the field.
+
+## Limits
+
+- A filter that allows both running and ended items, or has the state only in `$or`, still gets 200 with a lower bound. So do the statistics of ended elements, without that flag.
+- After the level of a process is raised, a stock client's search of that process is refused until the older instances are deleted, unless it names a version or an instance.
