@@ -7,8 +7,12 @@ import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.HistoryOperation;
+import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
@@ -41,6 +45,12 @@ class PollAnswerSimulationTest {
   private static final class Recorder implements JobReceiver {
     final List<Answer> answers = new ArrayList<>();
     boolean isRelocated;
+    String workerName = "";
+
+    @Override
+    public String getWorkerName() {
+      return workerName;
+    }
 
     @Override
     public void onJobs(List<LeasedJob> jobs) {
@@ -196,6 +206,55 @@ class PollAnswerSimulationTest {
     assertThat(Stream.concat(first.answers.stream(), Stream.of(second)).toList())
         .as("answers of both polls")
         .isNotEqualTo(List.of(Answer.NO_JOBS));
+  }
+
+  /** The short job timeout makes the poll return the job whose worker is not stored in 150 ms. */
+  @Test
+  void pollIsNotToldThatNoJobExistsWhileAnotherNodeStoresTheWorkerOfAJob() {
+    scenario = new Scenario(1, 5, 2);
+    scenario.disableRelays();
+    recordElements();
+    Machine slowLeader = scenario.getLeader(2);
+    Machine gateway =
+        scenario.getFollowers(1).stream()
+            .filter(machine -> !machine.equals(slowLeader))
+            .findFirst()
+            .orElseThrow();
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, 0));
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, Slots.COUNT - 1));
+    scenario.network.addFilter((from, to, envelope) ->
+        from == gateway.getNodeId()
+                && to == slowLeader.getNodeId()
+                && envelope.getRequests().getRequestsCount() > 0
+            ? Duration.ofMillis(400).toNanos()
+            : Filter.PASS);
+    Recorder first = startNamedPoll(gateway, new JobSelection("work", 1_500, List.of()));
+    assertThat(scenario.waitForResult(first.answers).jobs()).hasSize(1);
+
+    assertThat(pollUntilAnswered(slowLeader).jobs()).as("the returned job").hasSize(1);
+  }
+
+  @Test
+  void pollWhoseWorkerIsNotStoredIsRefusedOnlyAfterItsJobsAreAvailable() {
+    recordElements();
+    Machine leader = scenario.getLeader(1);
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(3);
+    Recorder first = startNamedPoll(gateway, SELECTION);
+    // The cut begins with the worker's name, and outlasts the registration of its gateway.
+    long[] endNanos = {0};
+    scenario.network.addFilter((from, _, envelope) -> {
+      long nowNanos = scenario.scheduler.getNowNanos();
+      if (endNanos[0] == 0
+          && envelope.getRequests().getRequestsList().stream().anyMatch(Request::hasUpdateJob)) {
+        endNanos[0] = nowNanos + Duration.ofSeconds(12).toNanos();
+      }
+      return from == gateway.getNodeId() && nowNanos < endNanos[0] ? Filter.DROP : Filter.PASS;
+    });
+
+    assertThat(scenario.waitForResult(first.answers)).isEqualTo(Answer.REFUSED);
+
+    assertThat(pollUntilAnswered(leader).jobs()).as("jobs after the refusal").hasSize(3);
   }
 
   @Test
@@ -429,6 +488,22 @@ class PollAnswerSimulationTest {
     StockWorkerModel.callGateway(
         machine, gateway -> gateway.pollJobs(SELECTION, MAX_JOBS, timeoutMillis, recorder));
     return recorder;
+  }
+
+  private Recorder startNamedPoll(Machine machine, JobSelection selection) {
+    Recorder recorder = new Recorder();
+    recorder.workerName = "ada";
+    StockWorkerModel.callGateway(
+        machine, gateway -> gateway.pollJobs(selection, MAX_JOBS, NO_WAIT, recorder));
+    return recorder;
+  }
+
+  private void recordElements() {
+    HistorySettings.Builder settings = HistorySettings.newBuilder().setLevel(Level.ELEMENTS);
+    scenario.submitOperation(
+        ControlRequest.newBuilder()
+            .setHistory(HistoryOperation.newBuilder().setConfigure(settings)));
+    scenario.runForMillis(1_000);
   }
 
   private Answer pollJobs(Machine machine, long timeoutMillis) {

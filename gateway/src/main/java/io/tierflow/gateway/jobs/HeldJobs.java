@@ -154,7 +154,7 @@ final class HeldJobs {
         // The estimate may be ahead of the partition, which then still has a valid lease.
         returnOldestJob();
       } else {
-        settleJob(removeOldestJob(), worker);
+        assignJob(removeOldestJob(), worker);
         taken.add(held.job());
         worker.receiver.onLeaseAssigned(remainingMillis);
         minRemainingMillis = Math.min(minRemainingMillis, remainingMillis);
@@ -174,8 +174,14 @@ final class HeldJobs {
     }
   }
 
-  private void settleJob(HeldJob held, Worker worker) {
-    if (!worker.receiver.defersSettlement()) {
+  /** A job whose worker's name is yet to be stored can still be returned, like a gathered one. */
+  private void assignJob(HeldJob held, Worker worker) {
+    if (worker.receiver.defersSettlement()) {
+      return;
+    }
+    if (WorkerReport.needsName(worker, held.job())) {
+      ledger.gatherLease(held.job().getLease(), held.credit().session);
+    } else {
       ledger.settleLease(held.job().getLease());
     }
   }

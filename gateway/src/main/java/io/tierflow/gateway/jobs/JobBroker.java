@@ -444,22 +444,27 @@ public final class JobBroker {
 
   /** {@code onReturned} runs once the partitions have answered all returns. */
   public void returnJobs(List<LeasedJob> jobs, Runnable onReturned) {
-    Set<Lease> running = new HashSet<>();
     for (LeasedJob job : jobs) {
-      running.add(job.getLease());
       deliveries.forgetLease(job.getLease());
       ledger.returnLease(job.getLease());
     }
+    runWhenSettled(jobs, onReturned);
+    tickTimer.runWithin(TICK_NANOS);
+  }
+
+  /** Runs {@code onSettled} in a later task, unless {@code jobs} is empty. */
+  void runWhenSettled(List<LeasedJob> jobs, Runnable onSettled) {
+    Set<Lease> running = new HashSet<>();
+    jobs.forEach(job -> running.add(job.getLease()));
     for (LeasedJob job : jobs) {
       ledger.runWhenSettled(
           job.getLease(),
           () -> {
             if (running.remove(job.getLease()) && running.isEmpty()) {
-              host.deferCallback(onReturned);
+              host.deferCallback(onSettled);
             }
           });
     }
-    tickTimer.runWithin(TICK_NANOS);
   }
 
   /**

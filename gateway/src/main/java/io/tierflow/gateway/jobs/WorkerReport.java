@@ -24,6 +24,7 @@ final class WorkerReport {
   private final Worker worker;
   private final Runnable onNoJob;
   private final long expiryNanos;
+  private final List<LeasedJob> takenJobs;
   private final Set<LeasedJob> deliverableJobs;
   private final Set<LeasedJob> pendingJobs = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer gatherTimer;
@@ -33,6 +34,7 @@ final class WorkerReport {
     this.worker = worker;
     this.onNoJob = onNoJob;
     expiryNanos = worker.takenJobsExpiryNanos;
+    takenJobs = jobs;
     deliverableJobs = new LinkedHashSet<>(jobs);
     jobs.stream().filter(LeasedJob::getRecordsWorker).forEach(pendingJobs::add);
   }
@@ -40,16 +42,20 @@ final class WorkerReport {
   /**
    * Passes {@code jobs}, which {@code worker} has just taken, to its receiver in a later task. A
    * job is returned instead if its name is not stored in time, or its lease or its stream has
-   * ended. {@code onNoJob} runs if that leaves none.
+   * ended. If that leaves none, {@code onNoJob} runs once the partitions have answered the returns.
    */
   static void deliverJobs(JobHost host, Worker worker, List<LeasedJob> jobs, Runnable onNoJob) {
     for (LeasedJob job : jobs) {
-      if (job.getRecordsWorker() && !worker.receiver.getWorkerName().isEmpty()) {
+      if (needsName(worker, job)) {
         new WorkerReport(host, worker, jobs, onNoJob).sendNames();
         return;
       }
     }
     host.deferCallback(() -> worker.receiver.onJobs(jobs));
+  }
+
+  static boolean needsName(Worker worker, LeasedJob job) {
+    return job.getRecordsWorker() && !worker.receiver.getWorkerName().isEmpty();
   }
 
   private void sendNames() {
@@ -101,10 +107,15 @@ final class WorkerReport {
         host.getNanos() >= expiryNanos || (worker instanceof StreamWorker && worker.isClosed());
     returnJobs(List.copyOf(isLate ? deliverableJobs : pendingJobs));
     pendingJobs.clear();
-    host.deferCallback(
-        deliverableJobs.isEmpty()
-            ? onNoJob
-            : () -> worker.receiver.onJobs(List.copyOf(deliverableJobs)));
+    List<LeasedJob> jobs = List.copyOf(deliverableJobs);
+    if (jobs.isEmpty()) {
+      worker.subscription.broker.runWhenSettled(takenJobs, onNoJob);
+      return;
+    }
+    if (!worker.receiver.defersSettlement()) {
+      worker.subscription.broker.settleJobs(jobs);
+    }
+    host.deferCallback(() -> worker.receiver.onJobs(jobs));
   }
 
   private void returnJobs(List<LeasedJob> jobs) {
