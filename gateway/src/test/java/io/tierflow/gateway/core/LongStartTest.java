@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.testing.FakeCluster;
+import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.Map;
@@ -23,6 +24,9 @@ class LongStartTest extends OfferedLoadTestBase {
   private boolean isRunningSteps = true;
   private int endlessStartCount;
 
+  /** The most starts whose steps the leader had yet to finish. */
+  private long maxUnfinishedCount;
+
   @BeforeEach
   void holdLongStarts() {
     fixture.cluster.responder =
@@ -37,6 +41,8 @@ class LongStartTest extends OfferedLoadTestBase {
           if (!request.getIsRetry() && --endlessStartCount < 0) {
             busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + START_NANOS;
             fixture.scheduler.schedule(busyUntilNanos - nowNanos, answer);
+            maxUnfinishedCount =
+                Math.max(maxUnfinishedCount, Math.ceilDiv(busyUntilNanos - nowNanos, START_NANOS));
           }
         };
   }
@@ -54,6 +60,10 @@ class LongStartTest extends OfferedLoadTestBase {
     assertThat(startCounts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
     assertThat(startCounts.get(Outcome.OK)).isGreaterThan(20 * 100 * 95 / 100);
     assertThat(maxStartMillis).isLessThan(5_000);
+    // The credit covers at most 400 ms of the partition's answers and notices, here 500 a second.
+    assertThat(maxUnfinishedCount)
+        .as("unfinished starts at the leader")
+        .isLessThanOrEqualTo(CreditGrants.MIN_CREDIT + 200);
     assertThat(counts).containsOnlyKeys(Outcome.OK);
     assertThat(maxLatencyMillis).isLessThan(50);
     assertThat(core.getStats().pendingCallCount()).isZero();
