@@ -22,4 +22,13 @@ Without that, each late retry of a message that one process had consumed would h
 **Open.** A TTL can begin up to 1 s before the gateway's answer, or by the delay that also meets the retry, and no node can see a delay between the gateway and the client.
 `ttlStartsAtAnAnswerThatTheNetworkDelays`, with a lasting 450 ms and a TTL of 300 ms, is still expected to fail.
 
+**Why no fix exists.** Take a TTL of T, and a delay d above it. In one run the answer takes d to reach the client, which then begins a wait at once. In the other it arrives at once, and the client idles for d first.
+All nodes get the same bytes at the same times, but the wait must take the message in the first run, and must not in the second. A confirmation by the client would only move that to the last message, and stock clients send none.
+
+Between the leader and the gateway, only the round trip is known. A retry that starts the TTL later by that time would keep messages too long whenever the request was the slow direction. A refusal from a round trip of T would fail every publication with a TTL of a few milliseconds.
+Neither closes the case, because the delay to the client remains, so neither was built. The result is a valid history: the TTL has run from an instant between the call and its answer.
+
+**A client's repeat.** A tester saw by reading that, after the unknown outcome of the third case, a repeat with the same idempotency key got the stored success. The failure now replaces that record, so the repeat gets `INTERNAL` with the cause.
+Publishing again instead would give the message twice to a process that took it. If the first call ends without any retry, its repeat still gets the first result, as after a delay to the client.
+
 **Tests.** `RetriedPublicationTest` and `HeldEffectSimulationTest.ttlStartsAtAnAnswerThatWaitsAtAPausedGateway`.

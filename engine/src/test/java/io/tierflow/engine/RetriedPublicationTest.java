@@ -116,6 +116,21 @@ class RetriedPublicationTest extends EngineFixture {
   }
 
   @Test
+  void clientsRepeatDoesNotAcknowledgeAMessageThatItsRetryCouldNotRevive() {
+    Request.Builder request = messages.createRequest("k", 1, TTL_MILLIS, 0, "");
+    request.getRequestIdBuilder().setClientSupplied(true);
+    client.sendAndExpectOk(request);
+    long key = createReceiverAfterExpiry("k");
+    messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
+    assertIsNotAcknowledged(request.setIsRetry(true));
+
+    request.setIsRetry(false).setIssuedAtMillis(cluster.nowMillis);
+
+    assertThat(client.sendRequest(request).getStatus()).isEqualTo(Response.Status.INTERNAL);
+    assertThat(messages.getSeenValues(key)).containsExactly(2);
+  }
+
+  @Test
   void messageIsRevivedAfterThePurgeWatermarkHasPassedIt() {
     Request.Builder retry = publishUnanswered(1, 0, "");
     long key = createReceiverAfterExpiry("k");
