@@ -21,6 +21,9 @@ Answering those calls means acknowledging the step without its wait, which is th
 The objection holds for every incident of a wait, such as an invalid correlation key: the element does not wait until a user resolves it, and the incident says so.
 The channel's leader reports the failure from a second transaction, which reads nothing. The element keeps the subscription as a failed event, and opens it again on resolution.
 
-**Not covered.** The opens of signals and main keys, closes, and a command whose own instance cannot be read. They are repeated, and `status` shows them.
+**Main keys and signals** get the same incident. A failing open of a main key blocked its instance, and one of a signal blocked all signals. The first needs feature level 5, because 0.4.0 could not resolve it.
+The open for a signal has no time, so its 30 s count from the term's first sending.
 
-**Test.** `StuckWorkTest.openThatKeepsFailingRaisesAnIncident`, `instanceWhoseOpenKeepsFailingCanBeCancelled` and `repeatsAFailedOpenAndLosesNoMessage`.
+**Not covered.** A close, whose element has ended, and a command that fails in the instance's own slot, where the incident would have to be written. They are repeated, and `status` shows them.
+
+**Tests.** `StuckWorkTest.openThatKeepsFailingRaisesAnIncident`, `instanceWhoseOpenKeepsFailingCanBeCancelled`, `repeatsAFailedOpenAndLosesNoMessage`, and `FailingSlotCommandTest`, in which the failing delivery is expected to fail.

@@ -10,7 +10,9 @@ Sending them last would have hidden it only until an open was delayed. My first 
 **Fix.** The waits of one instance's called instances queue by their keys. An open that is alone becomes a set as soon as it has a sibling, also one of another called instance, so that no buffered message is applied before all are registered.
 
 **Not changed.** The waits within one process, which a set registers in order. Comparing their keys too raised a cold registration of 600 from under 20 reruns to 34.
-An open that is repeated after more than 16 others on each side of its position still goes to the end of the queue, as the guarantees say of a delayed subscription.
-With 100 called instances and a fifth of the commands lost, 6 did. Searching further would cost a read per waiting instance in one transaction.
 
-**Test.** `CompetingCallTest` compares the main key with another one, under loss, delays and small budgets. 300 seeds passed.
+**Beyond 16 others.** An open that was repeated after more than 16 others on each side of its position went to the end of the queue. With 100 called instances and a fifth of the commands lost, 6 did.
+The other calls of the same root instance no longer count toward that limit, so it changes only a cost: such an open reads one subscriber per call that it passes.
+Registering the calls strictly in order was not built: each lost open would stop all later ones until its resend.
+
+**Tests.** `CompetingCallTest` compares the main key with another one, under loss, delays and small budgets. 300 seeds passed. `KeyOrderLimitTest.manyCalledInstancesKeepTheirOrderWhenOpensAreLost`.

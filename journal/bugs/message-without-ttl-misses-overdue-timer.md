@@ -32,13 +32,36 @@ A publication without a TTL is held while that channel's first subscriber is due
 **Cost.** Each start of such a timer evaluates those keys, and a publication without a TTL looks for one more channel. For another key, the timer costs an open and a close.
 The placement key costs no command, and neither does a loop back to the wait that the timer interrupts. A wrong guess only delays a publication until the timer has fired.
 
-**Open.** The wait is not announced if:
+## Keys that the step computes
 
-- the step computes its name or key, or its variables change after the timer's start;
-- it is in a called or calling process, behind a buffered message, or in an instance that a timer starts;
-- the outage begins while the announcement is on its way;
-- the timer began below feature level 5, or before a migration.
+The model does not show a key that a script, a decision, a mapping or a multi-instance assigns in the step, or a wait in a called or calling process.
 
+| Option | Outcome |
+| --- | --- |
+| Announce the name alone, in one slot | Not built. Each publication of that name would ask that slot, and stop with it |
+| Announce the name to all slots | Not built. It is 16,384 commands per timer, or state per partition that a move must split. One overdue timer would stop all keys of the name |
+| The signal barrier, for the names behind such steps | Not built. It is exact, but one input mapping in one model would make each such publication wait for all partitions |
+| Evaluate the assignments along all paths | Not built. It is a second interpreter, and cannot follow a loop or a call |
+| **A trial, only for those timers** | Chosen. I had rejected it because it follows the answer, but so does each announcement's arrival |
+
+`NextMessageWaits` reports whether a step can assign a variable of its waits, call a process or end its own. Such a timer's start schedules a task, which runs the step and the timers that follow at once, discards the effects, and announces the waits that it found.
+A timer that is due at once takes the announcements of the timer before it. My first version lacked that, and released the publication between the two.
+
+A changed variable or a migration repeats the announcements, and so does a date that a step of the calendar has moved. The search also passes the inclusive joins that the step can release. A tester had found the last two by reading; both lost the message.
+
+**Cost.** Such a timer takes a further transaction at its start, and after each change of a variable that its process reads. Every other write of a variable compares the old value, and a changed one is looked up in a set.
+
+## Open
+
+The wait is not announced if:
+
+- the outage begins while the announcement or its trial is on its way. Holding the answer for it is the third option above;
+- its timer starts the instance, or began below feature level 5;
+- it follows a buffered message, or its key depends on the due time, on another overdue timer, or on a called process that is deployed later;
+- its key is computed after more than one transaction's work, or behind a signal throw event;
+- a variable changes in an instance with over 256 elements, or outside the called process that has the timer.
+
+In each case the key's slot has the same inputs as without the instance, so only the first choice above could close it.
 The channel's queue also sorts only within 16 subscribers of either end, so among more timers of one key with mixed durations, one can count as due later.
 
-**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`. `publicationWaitsForATimerWhoseStepComputesTheKey` is expected to fail.
+**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`. `publicationWaitsForATimerWhoseAnnouncementIsLostInTheOutage` is expected to fail.

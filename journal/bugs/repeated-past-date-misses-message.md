@@ -24,8 +24,18 @@ That applies to each repetition for a new item of a multi-instance that was acti
 I first tried one rule for all loops: each repetition adds its real duration and an eighth more, so that an endless cycle catches up slowly. It passed for gateway cycles too, but after an outage of an hour
 a loop over `PT0S` held the purge of the whole cluster for what would be eight hours (`PurgeBoundTest.loopOverAZeroDurationDoesNotHoldTheWatermark`). Any faster catch-up brings the bug back for a longer cycle.
 
-**Open.** A cycle of gateways, a loop over a signal throw event, and any loop at feature level 4 still take the real time at the bound. `finiteCycleOverAPastDateTakesNoLogicalTime` is expected to fail.
+**Cycles of gateways and signal throws.** That attempt treated two kinds of cycle alike. One that changes no variable outside its own repetition can be ended only by an input or by the real time, so the real time is right for it, and both tests of the purge are of that kind.
+After 50 such repetitions the token takes the real time. Any other cycle keeps its delay: a repetition adds its real duration, unless that is 500 ms or more and so contains an outage. Without an outage, nothing changes.
 
-**Cost.** Such a multi-instance holds the purge until it ends, if its process catches messages. An endless loop over a past date takes 50 further transactions after each input of its instance.
+| Option for a cycle that changes a variable | Outcome |
+| --- | --- |
+| Keep the token's time fixed, and raise an incident at a limit | Not built. An endless loop that counts its rounds would get an incident without any fault |
+| Compare the hashes of two repetitions' writes | Not built. Two tokens with equal counters look like one that stands still |
+| **Keep the delay** | Chosen. An endless one holds the purge by the length of its outages, which costs only disk space |
 
-**Test.** `CommittedTimeTest.repeatedPastDatesTakeNoLogicalTime`, `anyNumberOfRepeatedPastDatesTakesNoLogicalTime` and `endlessCycleAroundAMultiInstanceReleasesThePurgeBoundAfterAnOutage`.
+At feature level 4, each loop still takes the real time at the bound.
+
+**Cost.** Such a multi-instance holds the purge until it ends, if its process catches messages, and an endless counting cycle holds it back by its outages until it takes a message. An endless loop over a past date takes 50 further transactions after each input of its instance.
+
+**Test.** `CommittedTimeTest.repeatedPastDatesTakeNoLogicalTime`, `anyNumberOfRepeatedPastDatesTakesNoLogicalTime`, `finiteCycleOverAPastDateTakesNoLogicalTime`, `finiteCycleOverASignalThrowTakesNoLogicalTime`, `outageInACycleBeyondItsLimitTakesNoLogicalTime`,
+`endlessCountingCycleHoldsThePurgeBoundOnlyByItsOutage` and `endlessCycleAroundAMultiInstanceReleasesThePurgeBoundAfterAnOutage`.

@@ -7,8 +7,11 @@ import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createCatch;
 import static io.tierflow.engine.Models.createEnd;
 import static io.tierflow.engine.Models.createEventSubProcess;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createMappings;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createSubProcess;
 import static io.tierflow.engine.Models.createTask;
@@ -19,7 +22,9 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +37,7 @@ class AnnouncedWaitTest extends EngineFixture {
   private static final String DELAY = createCatch("delay", TIMER);
   private static final String WAIT = createCatch("wait", createMessage("scan"));
   private static final String RECEIVED = createTask("received");
+  private static final String SET_KEY = createScript("setKey", "key", "=\"remote\"");
   private static final String PATH = connectItems(START, DELAY, WAIT, RECEIVED);
 
   @ParameterizedTest
@@ -45,7 +51,8 @@ class AnnouncedWaitTest extends EngineFixture {
         "scopeEnd",
         "pastDate",
         "error",
-        "nextBoundary"
+        "nextBoundary",
+        "inclusiveJoin"
       })
   void publicationWaitsForTheTimerOfAnUnavailableInstance(String shape) {
     deployAndStart(VARIABLES, createModel(shape));
@@ -136,24 +143,155 @@ class AnnouncedWaitTest extends EngineFixture {
     assertThat(isAnsweredAtOnce("scan", "remote")).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(message = "jobs behind the computed key")
-  void publicationWaitsForATimerWhoseStepComputesTheKey() {
-    String setKey = createScript("setKey", "key", "=\"remote\"");
-    deployAndStart("{'key':'k'}", connectItems(START, DELAY, setKey, WAIT, RECEIVED));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"script", "mapping", "item", "loop", "secondTimer", "sameText", "call", "return"})
+  void publicationWaitsForATimerWhoseStepComputesTheKey(String shape) {
+    deployAndStart("{'key':'k','items':['remote'],'n':0}", createComputingModel(shape));
+    cluster.runFor(100);
 
     publishDuringOutage();
 
     assertThat(client.activateJobs("received")).as("jobs behind the computed key").hasSize(1);
   }
 
-  /** The timer is due, and neither it nor any command to its instance runs. */
+  @Test
+  void trialLeavesNoEffect() {
+    String fork = createNode("parallelGateway", "fork");
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            connectItems(START, DELAY, SET_KEY, fork, WAIT),
+            connectItems("fork", RECEIVED));
+    client.publishMessage("scan", "k", 1_000, "{}");
+    cluster.runFor(2_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("delay");
+    assertThat(client.getVariables(key)).containsEntry("key", "'k'");
+    assertThat(client.activateJobs("received")).isEmpty();
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void variableThatChangesWhileTheTimerRunsIsAnnounced(boolean isComputed) {
+    String copy = createScript("copy", "key", "=next");
+    long key =
+        deployAndStart(
+            isComputed ? "{'key':'k','next':'old'}" : "{'key':'old'}",
+            isComputed ? connectItems(START, DELAY, copy, WAIT, RECEIVED) : PATH);
+    client.setVariables(key, isComputed ? "{'next':'remote'}" : VARIABLES);
+    cluster.runFor(100);
+
+    publishDuringOutage(() -> assertThat(isAnsweredAtOnce("scan", "old")).isTrue());
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
+  void previousFeatureLevelRunsNoTrial() {
+    cluster.featureLevel = 4;
+    long key = deployAndStart("{'key':'k'}", createComputingModel("script"));
+    client.setVariables(key, "{'key':'other'}");
+    cluster.runFor(100);
+    cluster.pauseTasks();
+    cluster.nowMillis += 20_000;
+
+    assertThat(isAnsweredAtOnce("scan", "remote")).isTrue();
+  }
+
+  @Test
+  void dateThatAStepOfTheCalendarMakesDueDelaysThePublication() {
+    String date = Instant.ofEpochMilli(cluster.nowMillis + 3_600_000).toString();
+    String delay = createCatch("delay", createTimer("timeDate", date));
+    deployAndStart(VARIABLES, connectItems(START, delay, WAIT, RECEIVED));
+    cluster.runFor(100);
+    cluster.timeOffset = TimeOffset.newBuilder().setMillis(-3_590_000).build();
+    int slot = Slots.getSlotOfCorrelationKey("k");
+    cluster.getOwner(slot).dateReviewSlots.set(slot);
+    cluster.getOwner(slot).engine.onTimeOffsetsChanged();
+    cluster.runFor(1_000);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  /** The key's slot has the same inputs as without the instance, and no answer awaits them. */
+  @Test
+  @ExpectedFailure(message = "jobs behind the lost announcement")
+  void publicationWaitsForATimerWhoseAnnouncementIsLostInTheOutage() {
+    cluster.lossProbability = 1;
+    deployAndStart(VARIABLES, PATH);
+
+    publishDuringOutage(() -> cluster.lossProbability = 0);
+
+    assertThat(client.activateJobs("received")).as("jobs behind the lost announcement").hasSize(1);
+  }
+
+  private String createComputingModel(String shape) {
+    String call =
+        createNode(
+            "callActivity", "call", createExtensions("<zeebe:calledElement processId='called'/>"));
+    String receive = "receive messageRef='scan'";
+    return switch (shape) {
+      case "script" -> connectItems(START, DELAY, SET_KEY, WAIT, RECEIVED);
+      case "mapping" -> {
+        String mappings = createExtensions(createMappings("input key=\"remote\""));
+        yield connectItems(START, DELAY, createNode("receiveTask", receive, mappings), RECEIVED);
+      }
+      case "item" -> {
+        String loop = Models.createLoop(false, "", "").replace("'item'", "'key'");
+        yield connectItems(START, DELAY, createNode("receiveTask", receive, loop), RECEIVED);
+      }
+      case "loop" ->
+          connectItems(
+                  START,
+                  DELAY,
+                  createNode("exclusiveGateway", "again"),
+                  createScript("count", "n", "=n + 1"),
+                  createScript("setKey", "key", "=if n = 3 then \"remote\" else \"other\""),
+                  createNode("exclusiveGateway", "check"),
+                  "=n = 3",
+                  WAIT,
+                  RECEIVED)
+              + connectItems("check", "=n != 3", "again");
+      case "secondTimer" -> {
+        String zero = createCatch("zero", createTimer("timeDuration", "PT0S"));
+        yield connectItems(START, DELAY, zero, SET_KEY, WAIT, RECEIVED);
+      }
+      case "sameText" ->
+          connectItems(
+                  START,
+                  createNode("exclusiveGateway", "again"),
+                  createNode("receiveTask", receive),
+                  RECEIVED)
+              + connectItems(createBoundary("late", "receive", true, TIMER), SET_KEY, "again");
+      case "call" -> {
+        client.deployResource(
+            createProcess("called", connectItems(START, SET_KEY, WAIT, RECEIVED)));
+        yield connectItems(START, DELAY, call);
+      }
+      default -> {
+        client.deployResource(createProcess("called", connectItems(START, DELAY)));
+        yield connectItems(START, call, SET_KEY, WAIT, RECEIVED);
+      }
+    };
+  }
+
   private void publishDuringOutage() {
+    publishDuringOutage(() -> {});
+  }
+
+  /** The timer is due, and neither it nor any command to its instance runs. */
+  private void publishDuringOutage(Runnable afterPublication) {
     cluster.pauseTasks();
     cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));
     cluster.nowMillis += 10_000;
     long callId = client.submitRequest(client.createPublishRequest("scan", "remote", 0, "{}"), 0);
     cluster.runFor(1_000);
+    afterPublication.run();
     cluster.blockedSlots.clear();
     cluster.resumeTasks();
     client.waitForResponse(callId);
@@ -209,6 +347,16 @@ class AnnouncedWaitTest extends EngineFixture {
       case "error" ->
           connectItems(START, createSubProcess("scope", DELAY, createEnd("failed", ERROR)))
               + connectItems(createBoundary("caught", "scope", true, ERROR), WAIT, RECEIVED);
+      case "inclusiveJoin" ->
+          connectItems(
+                  START,
+                  createNode("parallelGateway", "fork"),
+                  createTask("work"),
+                  createNode("inclusiveGateway", "join"),
+                  WAIT,
+                  RECEIVED)
+              + connectItems("fork", "join")
+              + createBoundary("late", "work", true, TIMER);
       default ->
           connectItems(START, DELAY, createTask("work"))
               + connectItems(createBoundary("wait", "work", true, createMessage("scan")), RECEIVED);

@@ -30,8 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Instances compete for the messages of several names and keys, all of which were published after
- * their overdue timers. Each must settle, and take its share in the order of publication.
+ * Instances compete for the messages of several names and keys, all of which were published before
+ * their overdue timers fire. Each must settle, and take its share in the order of publication.
  */
 @Tag("slow")
 class BufferedMergePropertyTest {
@@ -48,10 +48,21 @@ class BufferedMergePropertyTest {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void competingInstancesTakeEachMessageOnceAndInOrder(long seed) {
+    assertMessagesAreTakenInOrder(seed, false);
+  }
+
+  /** These are 1 ms apart and precede the timers. A completion condition orders the items. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void messagesThatPrecedeTheWaitsAreTakenInOrder(long seed) {
+    assertMessagesAreTakenInOrder(seed, true);
+  }
+
+  private static void assertMessagesAreTakenInOrder(long seed, boolean precedesWaits) {
     MemoryCluster cluster = new MemoryCluster(new SplittableRandom(seed).nextLong());
     TestClient client = new TestClient(cluster);
     Random random = cluster.random;
-    client.deployResource(createModel());
+    client.deployResource(createModel(precedesWaits ? "=false" : ""));
     int keyCount = 1 + random.nextInt(seed % 4 == 0 ? 80 : 4);
     Supplier<ChannelId> drawChannel =
         () -> new ChannelId(NAMES.get(random.nextInt(2)), "k" + random.nextInt(keyCount));
@@ -70,10 +81,10 @@ class BufferedMergePropertyTest {
       }
       instanceKeys.add(client.createInstance("process", "k" + index, items.toString()));
     }
-    cluster.nowMillis += 20_000;
+    cluster.nowMillis += precedesWaits ? 0 : 20_000;
     List<Integer> expectedValues = new ArrayList<>();
     for (int value = 0; value < 20 + 2 * keyCount; value++) {
-      cluster.nowMillis += 1_000;
+      cluster.nowMillis += precedesWaits ? 1 : 1_000;
       ChannelId channel = drawChannel.get();
       client.publishMessage(
           channel.name(), channel.key(), MessageClient.HOUR_MILLIS, "{'value':" + value + "}");
@@ -82,6 +93,7 @@ class BufferedMergePropertyTest {
       }
     }
 
+    cluster.nowMillis += precedesWaits ? 20_000 : 0;
     runWithFaults(cluster);
 
     List<Integer> allValues = new ArrayList<>();
@@ -113,13 +125,13 @@ class BufferedMergePropertyTest {
     cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.OUTBOX));
   }
 
-  private static String createModel() {
+  private static String createModel(String completionCondition) {
     String each =
         createNode(
             "subProcess",
             "each",
             createExtensions(createMappings("input key=item.key")),
-            createLoop(false, "", ""),
+            createLoop(false, "", completionCondition),
             createNode("startEvent", "eachStart"),
             connectItems("eachStart", createNode("exclusiveGateway", "split")),
             createWaits("scan"),

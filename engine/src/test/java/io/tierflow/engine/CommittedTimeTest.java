@@ -292,24 +292,53 @@ class CommittedTimeTest extends EngineFixture {
     assertThat(cluster.nowMillis - cluster.watermarkMillis).isLessThan(2_000);
   }
 
-  /** Nothing tells this cycle from an endless one. */
   @Test
-  @ExpectedFailure(message = "elements behind the cycle")
   void finiteCycleOverAPastDateTakesNoLogicalTime() {
-    String cycle =
-        connectItems(
-                "delay",
-                AGAIN,
-                ZERO,
-                createScript("count", "items", "=items + 1"),
-                createNode("exclusiveGateway", "check"),
-                "=items = 100",
-                LAST_WAIT)
-            + connectItems("check", "=items < 100", "again");
-
-    assertThat(runLoopAfterOutage("0", cycle))
+    assertThat(runLoopAfterOutage("0", createCountingCycle(ZERO, 100)))
         .as("elements behind the cycle")
         .containsExactly("received");
+  }
+
+  @Test
+  void finiteCycleOverASignalThrowTakesNoLogicalTime() {
+    String throwSignal = createNode("intermediateThrowEvent", "throw", Models.SIGNAL);
+
+    assertThat(runLoopAfterOutage("0", createCountingCycle(throwSignal, 100)))
+        .containsExactly("received");
+  }
+
+  @Test
+  void outageInACycleBeyondItsLimitTakesNoLogicalTime() {
+    long key =
+        deployAndStart(
+            "{'key':'k','items':0}",
+            connectItems(START, DELAY),
+            createCountingCycle(ZERO, 200),
+            connectItems("last", RECEIVED));
+    client.publishMessage("stop", "k", 30_000, "{}");
+    cluster.runFor(3_300);
+    assertThat(Integer.parseInt(client.getVariables(key).get("items"))).isBetween(55, 190);
+
+    cluster.advanceTime(60_000);
+    cluster.runFor(20_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void endlessCountingCycleHoldsThePurgeBoundOnlyByItsOutage() {
+    runLoopAfterOutage("0", createCountingCycle(ZERO, Integer.MAX_VALUE));
+
+    cluster.runFor(30_000);
+
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).isBetween(55_000L, 60_000L);
+  }
+
+  @Test
+  void previousFeatureLevelGivesACycleTheRealTime() {
+    cluster.featureLevel = 4;
+
+    assertThat(runLoopAfterOutage("0", createCountingCycle(ZERO, 3))).containsExactly("last");
   }
 
   @Test
@@ -374,6 +403,18 @@ class CommittedTimeTest extends EngineFixture {
     cluster.blockedSlots.clear();
     cluster.runFor(2_000);
     return client.getActiveElementIds(key);
+  }
+
+  private static String createCountingCycle(String event, int repetitionCount) {
+    return connectItems(
+            "delay",
+            AGAIN,
+            event,
+            createScript("count", "items", "=items + 1"),
+            createNode("exclusiveGateway", "check"),
+            "=items = " + repetitionCount,
+            LAST_WAIT)
+        + connectItems("check", "=items < " + repetitionCount, "again");
   }
 
   private List<String> repeatPastDates(int itemCount) {

@@ -10,11 +10,16 @@ import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The order of messages must not depend on the main key, or on the number of other waits. */
 class KeyOrderLimitTest extends EngineFixture {
@@ -23,33 +28,75 @@ class KeyOrderLimitTest extends EngineFixture {
   private static final String CALLED_ELEMENT =
       createExtensions("<zeebe:calledElement processId='called'/>");
 
-  @Test
-  @ExpectedFailure(message = "element behind the older message")
-  void waitForSeveralKeysTakesTheOldestBufferedMessage() {
-    String model =
-        createProcess(
-            PROCESS,
-            connectItems(
-                START,
+  @ParameterizedTest
+  @CsvSource({
+    "remote, k, 5000, false",
+    "remote, k, 1, false",
+    "k, remote, 1, false",
+    "remote, other, 1, false",
+    "other, remote, 1, false",
+    "remote, k, 1, true",
+    "k, remote, 1, true",
+    "other, remote, 1, true"
+  })
+  void waitForSeveralKeysTakesTheOldestBufferedMessage(
+      String scanKey, String stopKey, long intervalMillis, boolean isInItem) {
+    String wait =
+        connectItems(
+                createNode("startEvent", "waitStart"),
                 createNode("receiveTask", "receive messageRef='scan'"),
-                createTask("scanned")),
-            connectItems(
+                createTask("scanned"))
+            + connectItems(
                 createBoundary("cancel", "receive", true, createMessage("stop")),
-                createTask("stopped")));
-    client.deployResource(model.replaceFirst("correlationKey='=key'", "correlationKey='=scanKey'"));
-    client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{}");
-    cluster.runFor(5_000);
-    client.publishMessage("stop", "k", TestClient.TTL_MILLIS, "{}");
+                createTask("stopped"));
+    String loop = isInItem ? createLoop(false, "", "") : "";
+    deployWithScanKey(
+        "=scanKey", connectItems(START, createNode("subProcess", "each", loop, wait)));
+    for (List<String> names : List.of(List.of("scan", "stop"), List.of("stop", "scan"))) {
+      for (String name : names) {
+        client.publishMessage(name, name.equals("scan") ? scanKey : stopKey, 20_000, "{}");
+        cluster.nowMillis += intervalMillis;
+      }
+      long startMillis = cluster.nowMillis;
 
-    long key = client.createInstance(PROCESS, "k", "{'key':'k','scanKey':'remote'}");
+      long key =
+          client.createInstance(
+              PROCESS, "k", "{'key':'%s','scanKey':'%s','items':[0]}".formatted(stopKey, scanKey));
 
-    assertThat(client.getActiveElementIds(key))
-        .as("element behind the older message")
-        .containsExactly("scanned");
+      assertThat(cluster.nowMillis - startMillis).as("time without a resend").isLessThan(100);
+      assertThat(client.getActiveElementIds(key))
+          .as("element behind the older message")
+          .containsOnly("each", names.getFirst().equals("scan") ? "scanned" : "stopped");
+      cluster.advanceTime(21_000);
+    }
   }
 
   @Test
-  @ExpectedFailure(message = "values in the order of the calls")
+  void oldestMessageEndsAMultiInstanceWithACompletionCondition() {
+    assertThat(runItemsWithReversedMessages("=true")).containsEntry("value", "4");
+  }
+
+  /** Ordering the items would cost a round trip each. */
+  @Test
+  @ExpectedFailure(message = "value of the newest message")
+  void concurrentItemsWriteASharedVariableInTheOrderOfTheirMessages() {
+    assertThat(runItemsWithReversedMessages(""))
+        .as("value of the newest message")
+        .containsEntry("value", "0");
+  }
+
+  @Test
+  void lateMessagesOfManyWaitsForOneKeyNeedNoResend() {
+    assertThat(measureLateMessages("remote")).isLessThan(10_000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "time to take the messages")
+  void lateMessagesOfManyWaitsForTheMainKeyNeedNoResend() {
+    assertThat(measureLateMessages("k")).as("time to take the messages").isLessThan(10_000);
+  }
+
+  @Test
   void manyCalledInstancesKeepTheirOrderWhenOpensAreLost() {
     int callCount = 100;
     client.deployResource(createProcess("called", WAIT));
@@ -74,7 +121,6 @@ class KeyOrderLimitTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "element behind the older message")
   void callerTakesTheOlderMessageBesideManyOtherProcessIds() {
     for (int index = 0; index < 40; index++) {
       String processId = "other" + index;
@@ -100,5 +146,47 @@ class KeyOrderLimitTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key))
         .as("element behind the older message")
         .containsExactly("stopped");
+  }
+
+  private void deployWithScanKey(String expression, String body) {
+    client.deployResource(
+        createProcess(PROCESS, body)
+            .replaceFirst("correlationKey='=key'", "correlationKey='" + expression + "'"));
+  }
+
+  private Map<String, String> runItemsWithReversedMessages(String condition) {
+    String loop = createLoop(false, "", condition);
+    deployWithScanKey(
+        "=string(item)",
+        connectItems(START, createNode("receiveTask", "receive messageRef='scan'", loop)));
+    for (int item = 4; item >= 0; item--) {
+      client.publishMessage("scan", "" + item, TestClient.TTL_MILLIS, "{'value':" + item + "}");
+      cluster.nowMillis++;
+    }
+    return client.awaitResult(
+        client.createInstance(PROCESS, "k", "{'items':" + formatRange(5) + "}"));
+  }
+
+  /** Returns how long 400 waits behind an overdue timer take for messages that are 2 s apart. */
+  private long measureLateMessages(String correlationKey) {
+    int waitCount = 400;
+    long key =
+        deployAndStart(
+            "{'key':'%s','items':%s}".formatted(correlationKey, formatRange(waitCount)),
+            connectItems(
+                START,
+                createCatch("delay", createTimer("timeDuration", "PT1S")),
+                createNode("receiveTask", "receive messageRef='scan'", createLoop(false, "", ""))));
+    cluster.pauseTasks();
+    for (int index = 0; index < waitCount; index++) {
+      cluster.nowMillis += 2_000;
+      client.publishMessage("scan", correlationKey, MessageClient.HOUR_MILLIS, "{}");
+    }
+    long startMillis = cluster.nowMillis;
+    cluster.resumeTasks();
+    while (client.isRunning(key)) {
+      cluster.runFor(100);
+    }
+    return cluster.nowMillis - startMillis;
   }
 }

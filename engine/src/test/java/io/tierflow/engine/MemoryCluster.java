@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
-import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Installation;
@@ -354,7 +353,7 @@ final class MemoryCluster {
   }
 
   /** One term of one partition. */
-  final class Partition implements EngineHost {
+  final class Partition extends DateReviewHost {
     final Engine engine =
         new WorkflowEngine(
             this,

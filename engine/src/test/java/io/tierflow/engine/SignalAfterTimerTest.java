@@ -161,7 +161,7 @@ class SignalAfterTimerTest extends EngineFixture {
         "{'items':" + formatRange(200_000) + "}",
         connectItems(START, DELAY, STEPS, createCall("outer")));
 
-    assertSignalAwaitsTheStep("none");
+    assertOnlyItsSignalAwaitsTheStep("none");
   }
 
   @Test
@@ -172,7 +172,7 @@ class SignalAfterTimerTest extends EngineFixture {
         "{'items':" + formatRange(200_000) + "}", connectItems(START, createCall("child")));
     client.deployResource(createProcess("child", connectItems(START, createCall("child"))));
 
-    assertSignalAwaitsTheStep("restart");
+    assertOnlyItsSignalAwaitsTheStep("restart");
   }
 
   @ParameterizedTest
@@ -459,13 +459,6 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
 
     runTasksSlowlyUntilAnswered(callId);
-    cluster.resumeTasks();
-    assertThat(client.activateJobs("received")).hasSize(1);
-  }
-
-  private void assertSignalAwaitsTheStep(String fault) {
-    beginTimerStep(fault);
-    runTasksSlowlyUntilAnswered(submitBroadcast());
     cluster.resumeTasks();
     assertThat(client.activateJobs("received")).hasSize(1);
   }

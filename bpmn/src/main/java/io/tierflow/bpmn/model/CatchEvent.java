@@ -1,6 +1,5 @@
 package io.tierflow.bpmn.model;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An event that waits for its trigger. */
@@ -10,7 +9,7 @@ public abstract sealed class CatchEvent extends FlowNode
   private final boolean interrupting;
 
   /** Immutable, because threads may race for it. */
-  private @Nullable List<EventDefinition.Message> nextMessages;
+  private @Nullable NextWaits nextWaits;
 
   CatchEvent(ElementHeader header, EventDefinition definition, boolean interrupting) {
     super(header);
@@ -23,13 +22,13 @@ public abstract sealed class CatchEvent extends FlowNode
   }
 
   /** See {@link NextMessageWaits}. */
-  public final List<EventDefinition.Message> getNextMessages() {
-    List<EventDefinition.Message> messages = nextMessages;
-    if (messages == null) {
-      messages = NextMessageWaits.findMessages(this);
-      nextMessages = messages;
+  public final NextWaits getNextWaits() {
+    NextWaits waits = nextWaits;
+    if (waits == null) {
+      waits = NextMessageWaits.findWaits(this);
+      nextWaits = waits;
     }
-    return messages;
+    return waits;
   }
 
   /** Returns false only for a non-interrupting boundary event or event sub-process start event. */

@@ -1,5 +1,8 @@
 package io.tierflow.bpmn.model;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.tierflow.bpmn.timer.TimerDefinition;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import java.util.ArrayDeque;
@@ -10,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the messages for which the step of a catch event may begin to wait in its own process. It
@@ -22,19 +26,56 @@ final class NextMessageWaits {
   private final Set<FlowNode> reachedNodes = new HashSet<>();
   private final Deque<FlowNode> pendingNodes = new ArrayDeque<>();
 
+  /** The nodes that the step may enter or leave. */
+  private final Set<FlowNode> passedNodes = new HashSet<>();
+
+  private boolean mayEndProcess;
+
   private NextMessageWaits() {}
 
-  /** Omits the messages for which the event's own element waits already. */
-  static List<EventDefinition.Message> findMessages(CatchEvent event) {
+  static NextWaits findWaits(CatchEvent event) {
     NextMessageWaits search = new NextMessageWaits();
     search.leaveNode(event);
+    if (event instanceof StartEvent) {
+      search.passedNodes.add(requireNonNull(event.getFlowScope()));
+    }
     while (!search.pendingNodes.isEmpty()) {
       search.enterNode(search.pendingNodes.remove());
     }
     NextMessageWaits present = new NextMessageWaits();
     listConcurrentNodes(event).forEach(present::addMessage);
+    List<EventDefinition.Message> messages = List.copyOf(search.messagesByText.values());
     search.messagesByText.keySet().removeAll(present.messagesByText.keySet());
-    return List.copyOf(search.messagesByText.values());
+    Set<String> variableNames =
+        messages.stream()
+            .flatMap(message -> Stream.of(message.name(), requireNonNull(message.correlationKey())))
+            .flatMap(expression -> expression.getVariableNames().stream())
+            .collect(toUnmodifiableSet());
+    boolean isComputed =
+        search.passedNodes.stream()
+            .anyMatch(node ->
+                node instanceof CallActivity
+                    || variableNames.stream().anyMatch(name -> assignsVariable(node, name)));
+    return new NextWaits(
+        messages,
+        List.copyOf(search.messagesByText.values()),
+        variableNames,
+        isComputed,
+        search.mayEndProcess);
+  }
+
+  private static boolean assignsVariable(FlowNode node, String name) {
+    return node.getInputMappings().assignsVariable(name)
+        || node.getOutputMappings().assignsVariable(name)
+        || switch (node) {
+          case ScriptTask task -> name.equals(task.getResultVariable());
+          case DecisionTask task -> name.equals(task.getResultVariable());
+          case MultiInstanceBody body ->
+              name.equals("loopCounter")
+                  || name.equals(body.getLoop().inputElement())
+                  || name.equals(body.getLoop().outputCollection());
+          default -> false;
+        };
   }
 
   private static List<FlowNode> listConcurrentNodes(CatchEvent event) {
@@ -50,6 +91,7 @@ final class NextMessageWaits {
   }
 
   private void enterNode(FlowNode node) {
+    passedNodes.add(node);
     addMessage(node);
     node.getBoundaryEvents().forEach(this::reachNode);
     switch (node) {
@@ -79,7 +121,9 @@ final class NextMessageWaits {
     EventDefinition definition = event.getDefinition();
     if (definition instanceof EventDefinition.ErrorThrow
         || definition instanceof EventDefinition.EscalationThrow) {
+      mayEndProcess = true;
       for (FlowNode scope = event.getFlowScope(); scope != null; scope = scope.getFlowScope()) {
+        passedNodes.add(scope);
         List<CatchEvent> catchers = new ArrayList<>(scope.getBoundaryEvents());
         if (scope instanceof FlowContainer container) {
           container.getEventSubProcesses().forEach(child -> catchers.add(child.getStartEvent()));
@@ -95,13 +139,24 @@ final class NextMessageWaits {
   /** A node without a flow may end its scope, and with that begin the next item of a loop. */
   private void leaveNode(FlowNode node) {
     FlowNode last = node;
+    passNode(last);
     while (last.getOutgoing().isEmpty() && last.getFlowScope() != null) {
       if (last.getFlowScope() instanceof MultiInstanceBody) {
         reachNode(last);
       }
       last = last.getFlowScope();
+      passNode(last);
     }
+    mayEndProcess |= last.getFlowScope() == null;
     last.getOutgoing().forEach(flow -> reachNode(flow.getTarget()));
+  }
+
+  /** A token that moves, or that an event removes, can release any inclusive join of its scope. */
+  private void passNode(FlowNode node) {
+    passedNodes.add(node);
+    if (node.getFlowScope() instanceof FlowContainer container) {
+      container.getInclusiveJoins().forEach(this::reachNode);
+    }
   }
 
   private void reachNode(FlowNode node) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.execution.flow.StepQueue;
+import io.tierflow.engine.execution.message.AnnouncedWaits;
 import io.tierflow.engine.execution.message.PageRepair;
 import io.tierflow.engine.execution.message.Retention;
 import io.tierflow.engine.execution.start.StartTimers;
@@ -20,14 +21,16 @@ import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs the entries that {@link DueTasks} has scheduled. */
 public final class DueTaskRunner {
-  private final MessageContext execution;
+  private final Execution execution;
   private final OverdueTimers overdueTimers;
 
-  public DueTaskRunner(MessageContext execution) {
+  public DueTaskRunner(Execution execution) {
     this.execution = execution;
     this.overdueTimers = new OverdueTimers(execution);
   }
@@ -55,6 +58,10 @@ public final class DueTaskRunner {
     }
     if (task.hasTimer() && !DueTasks.isTimerKey(key)) {
       TimerSteps.runMarker(execution, key, task.getTimer().getInstance());
+      return;
+    }
+    if (task.hasTimerTrial()) {
+      runTimerTrial(key, task);
       return;
     }
     if ((task.hasTimer() && tryHoldEntry(key, task.getTimer().getInstance()))
@@ -96,8 +103,32 @@ public final class DueTaskRunner {
       case RECORD_EXPIRY -> execution.getTransaction().delete(task.getRecordExpiry());
       case START_TIMER_PROCESS_ID ->
           new StartTimers(execution, task.getStartTimerProcessId()).fireTimer(eventIndex);
-      case TASK_NOT_SET -> throw new IllegalStateException("A due task has an unknown type");
+      case TIMER_TRIAL, TASK_NOT_SET ->
+          throw new IllegalStateException("A due task has an unknown type");
     }
+  }
+
+  /** The trial's changes are discarded, so this execution must have made none before it. */
+  private void runTimerTrial(ByteString key, DueTask task) {
+    ElementRef owner = task.getTimerTrial();
+    int eventIndex = (int) task.getIndex();
+    Instance instance = execution.getState().findInstance(owner.getInstance());
+    if (instance != null
+        && execution.getInterpreter().hasDeferredSteps(instance)
+        && tryHoldEntry(key, owner.getInstance())) {
+      return;
+    }
+    Transaction transaction = execution.getTransaction();
+    Set<AnnouncedWaits.Wait> waits = new LinkedHashSet<>();
+    execution
+        .getExecutor()
+        .runAndDiscard(
+            transaction,
+            trial -> waits.addAll(new AnnouncedWaits(trial).runTrial(owner, eventIndex)));
+    transaction.delete(key);
+    runOnLiveElement(
+        owner,
+        element -> new AnnouncedWaits(execution).replaceAnnouncements(element, eventIndex, waits));
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import java.util.function.Predicate;
@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 public interface EventSubscriptions {
   void openSubscription(Element owner, FlowNode event, String name, String correlationKey);
 
-  /** Tells other keys that the timer of {@code event} may begin waits at {@code dueMillis}. */
-  void announceWaits(Element owner, CatchEvent event, long dueMillis);
+  /** Tells other keys that {@code timer} may begin waits at its due time. */
+  void announceWaits(Element owner, TimerRecord timer);
 
   /** Ends the waits for the events that match {@code filter}. A later step may take one over. */
   void detachSubscriptions(Element owner, Predicate<FlowNode> filter);

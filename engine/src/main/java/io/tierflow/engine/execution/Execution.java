@@ -8,6 +8,7 @@ import io.tierflow.engine.execution.flow.Events;
 import io.tierflow.engine.execution.flow.Interpreter;
 import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.execution.job.Jobs;
+import io.tierflow.engine.execution.message.AnnouncedWaits;
 import io.tierflow.engine.execution.message.Correlator;
 import io.tierflow.engine.execution.message.PendingCorrelations;
 import io.tierflow.engine.execution.message.PendingSignals;
@@ -200,6 +201,10 @@ public final class Execution implements MessageContext {
   public void finishExecution() {
     // 1. Only this phase runs steps and matches messages. It decides which instances are settled.
     runUntilIdle();
+    if (new AnnouncedWaits(this).tryUpdateAnnouncements()) {
+      runUntilIdle();
+    }
+    subscriptions.scheduleTrials();
 
     // 2. Stores what the budget has left. Answers wait for the starts, so those are counted first.
     // The detached subscriptions are a part of the step queue's record, which is saved next.

@@ -5,6 +5,7 @@ import static io.tierflow.engine.codec.SlotCommandTimes.TOLERANCE_MILLIS;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.execution.flow.StepQueue;
+import io.tierflow.engine.execution.message.KeyOrder;
 import io.tierflow.engine.execution.message.SiblingOrder;
 import io.tierflow.engine.execution.start.StartLockTransitions;
 import io.tierflow.engine.execution.timer.TimerEntries;
@@ -119,8 +120,19 @@ public final class SubscriptionBarrier implements InputBarrier {
         publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getStepMillis();
     List<Subscription> siblings = SiblingOrder.listUndrained(instance, subscription);
     long timerBoundMillis = earliestMillis;
-    if (siblings.size() < instance.getAttributes().getUndrainedSubscriptionCount()) {
+    if (SiblingOrder.hasOtherUndrained(instance, subscription, siblings.size())) {
       BufferedBounds bounds = instance.getBufferedBounds();
+      List<Subscription> rivals = KeyOrder.listRivals(instance, subscription);
+      if (rivals == null) {
+        siblings.forEach(sibling -> bounds.raiseBound(sibling, publishMillis, leadMillis));
+      }
+      if (rivals == null
+          ? bounds.getFirstMillis() < publishMillis
+          : rivals.stream().anyMatch(rival -> bounds.getMillis(rival) < publishMillis)) {
+        siblings.forEach(sibling -> bounds.raiseBound(sibling, publishMillis, leadMillis));
+        bounds.markDeferredUntilFirst(subscription);
+        return Precedence.DEFERRED;
+      }
       if (isLate) {
         // The channel has chosen the earliest message of all siblings.
         siblings.forEach(sibling -> bounds.raiseBound(sibling, publishMillis, leadMillis));
@@ -145,9 +157,8 @@ public final class SubscriptionBarrier implements InputBarrier {
   /** Notes that no buffered message of {@code subscription} precedes {@code publishMillis}. */
   public void recordBufferedBound(
       Instance instance, Subscription subscription, long publishMillis, long earliestMillis) {
-    // Only another subscription's message waits for a bound, and only for one after the clock.
-    if (instance.getAttributes().getUndrainedSubscriptionCount() > 1
-        && publishMillis > instance.getClock().getStepMillis()) {
+    // Only another subscription's message waits for a bound.
+    if (instance.getAttributes().getUndrainedSubscriptionCount() > 1) {
       instance
           .getBufferedBounds()
           .raiseBound(subscription, publishMillis, getLeadMillis(publishMillis, earliestMillis));
@@ -199,7 +210,7 @@ public final class SubscriptionBarrier implements InputBarrier {
     if (instance.mayHaveBufferedBounds() && !blockedInstances.contains(instance)) {
       BufferedBounds bounds = instance.getBufferedBounds();
       bounds
-          .takeDeferredKeys(bounds.getFirstMillis() + TOLERANCE_MILLIS)
+          .takeDeferredKeys(TOLERANCE_MILLIS)
           .forEach(execution.getSubscriptions()::resumeDelivery);
     }
   }

@@ -47,4 +47,11 @@ public record TransactionExecutor(
           execution.finishExecution();
         });
   }
+
+  /** Runs {@code body} like {@link #runTransaction}, and discards its effects. */
+  public void runAndDiscard(Transaction transaction, Consumer<Execution> body) {
+    int callerActionCount = transaction.getSuccessActionCount();
+    runTransaction(transaction, body);
+    transaction.discardChanges(callerActionCount);
+  }
 }

@@ -178,6 +178,12 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return unprobedSlots.isEmpty() ? purgeBoundMillis : 0;
   }
 
+  /** Returns for how long this term has tracked the entry {@code id}, or 0. */
+  public long getWaitMillis(Transaction transaction, long id) {
+    TrackedEntry entry = trackedEntries.get(createKey(transaction, id));
+    return entry == null ? 0 : host.getMonotonicMillis() - entry.trackedAtMillis;
+  }
+
   /** Entries are tracked in the order of time, so the first has waited longest. */
   public long getLongestWaitMillis() {
     long nowMillis = host.getMonotonicMillis();

@@ -228,6 +228,9 @@ final class ElementMigration {
       }
     }
     movedTimers.forEach(timer -> entries.addTimer(element, timer));
+    if (element.getDetails().getTimersCount() > 0) {
+      element.getInstance().markAnnouncementsOutdated();
+    }
   }
 
   /** A container that waits for its incident or its listeners has yet to run its start event. */

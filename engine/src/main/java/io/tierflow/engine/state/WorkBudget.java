@@ -41,7 +41,9 @@ public final class WorkBudget {
 
   private final WorkMeter meter;
   private final long startWork;
-  private final int limit;
+  private int limit;
+
+  private boolean isTrial;
   private boolean hasStepped;
   private boolean isClosed;
   private int stepCount;
@@ -93,6 +95,12 @@ public final class WorkBudget {
     stepVariables = null;
   }
 
+  /** A trial cannot continue in another transaction, so no clock and no lower limit ends it. */
+  public void beginTrial() {
+    isTrial = true;
+    limit = Math.max(limit, DEFAULT_LIMIT);
+  }
+
   /** Allows no further step or delivery. */
   public void close() {
     isClosed = true;
@@ -102,7 +110,7 @@ public final class WorkBudget {
     meter.addWork(UNITS_PER_STEP);
     repeatableWork += UNITS_PER_STEP;
     hasStepped = true;
-    if (++stepCount % STEPS_PER_CLOCK_READ == 0 && meter.isOverdue()) {
+    if (++stepCount % STEPS_PER_CLOCK_READ == 0 && !isTrial && meter.isOverdue()) {
       close();
     }
   }

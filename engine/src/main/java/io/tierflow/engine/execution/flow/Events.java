@@ -9,6 +9,7 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.EventSubProcess;
+import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.ReceiveTask;
@@ -222,6 +223,11 @@ public final class Events {
     }
   }
 
+  /** Carries out the event of a timer that is not due, in a trial whose effects are discarded. */
+  public void triggerTimerEarly(Element owner, CatchEvent event) {
+    receiveMessage(owner, event, ByteString.EMPTY);
+  }
+
   public void fireTimer(Element owner, int eventIndex, long dueMillis) {
     List<TimerRecord> timers = owner.getDetails().getTimersList();
     for (int index = 0; index < timers.size(); index++) {
@@ -289,7 +295,12 @@ public final class Events {
     FlowNode event = owner.getDefinition().getNode(failed.getEventIndex());
     try {
       execution.getStepGuard().beginStep(execution.getState(), owner);
-      if ((failed.getIsSubscription() || !isInterrupting(event))
+      if (event instanceof ExecutableProcess) {
+        execution
+            .getSubscriptions()
+            .openSubscription(
+                owner, event, Channel.MAIN_KEY_NAME, owner.getInstance().findMainKey());
+      } else if ((failed.getIsSubscription() || !isInterrupting(event))
           && owner.getState() == ElementState.ACTIVE) {
         subscribeEvent(
             owner,
@@ -368,10 +379,8 @@ public final class Events {
       entries.addTimer(owner, started);
       entries.updateLateTimers(owner);
       execution.getSubscriptionBarrier().onTimerStarted(owner.getInstance(), started);
-      CatchEvent event = (CatchEvent) owner.getDefinition().getNode(timer.getEventIndex());
-      long dueMillis = started.getDueMillis() - started.getStartDelayMillis();
-      execution.getSubscriptions().announceWaits(owner, event, dueMillis);
-      if (dueMillis <= tokenMillis
+      execution.getSubscriptions().announceWaits(owner, started);
+      if (started.getDueMillis() - started.getStartDelayMillis() <= tokenMillis
           && owner.getInstance().getClock().hasFired(owner, timer.getEventIndex())) {
         // Signals wait for a repetition that takes no logical time, so no tick paces it.
         execution.getDueTasks().runTimerSoon(TimerEntries.createId(owner.getKey(), started));

@@ -6,57 +6,220 @@ import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.NextWaits;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.Subscription;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.SubscriberGroup;
 import io.tierflow.protocol.Keys;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a message without a TTL follow the overdue timer of an instance that another key has placed.
  * While the timer runs, it subscribes to an <em>announcement channel</em> for each name and key
- * that its step would wait for with the present variables. Those subscribers queue by due time, and
- * their closes are held until the step's own waits are registered. See
+ * that its step would wait for with the present variables. If the model does not show them, a
+ * <em>trial</em> runs the step in a transaction whose effects are discarded. Those subscribers
+ * queue by due time, and their closes are held until the step's own waits are registered. See
  * journal/bugs/message-without-ttl-misses-overdue-timer.md.
  */
 public final class AnnouncedWaits {
   private static final int MIN_FEATURE_LEVEL = 5;
 
-  record Wait(String channelName, String correlationKey) {}
+  private final MessageContext execution;
 
-  private AnnouncedWaits() {}
+  /** The name and correlation key of a wait for a message. */
+  public record Wait(String name, String correlationKey) {}
 
-  /** Omits the instance's placement key, whose slot sees the timer itself. */
-  static Set<Wait> listWaits(MessageContext execution, Element owner, CatchEvent timerEvent) {
-    if (timerEvent.getNextMessages().isEmpty()
-        || execution.getTransaction().getFeatureLevel() < MIN_FEATURE_LEVEL) {
-      return Set.of();
+  public AnnouncedWaits(MessageContext execution) {
+    this.execution = execution;
+  }
+
+  /** Announces the waits behind a timer that has no announcements. */
+  void announceWaits(Element owner, TimerRecord timer) {
+    if (execution.getTransaction().getFeatureLevel() < MIN_FEATURE_LEVEL) {
+      return;
     }
+    CatchEvent event = getEvent(owner, timer);
+    List<EventDefinition.Message> messages = event.getNextWaits().newMessages();
+    boolean continuesTrial = needsTrial(owner, timer) && !tryRequestTrial(owner, timer);
+    if (continuesTrial || !messages.isEmpty()) {
+      Set<Wait> waits = listWaits(owner, event, messages);
+      if (continuesTrial) {
+        // The trial of the timer whose step has started this one has fired both.
+        execution
+            .getSubscriptions()
+            .listDetachedAnnouncements(owner.getInstance())
+            .forEach(announcement -> waits.add(getWait(announcement)));
+      }
+      openAnnouncements(owner, timer, waits);
+    }
+  }
+
+  /** Repeats the announcements that a variable or a migration has outdated, if it returns true. */
+  public boolean tryUpdateAnnouncements() {
+    boolean isUpdated = false;
+    for (int index = 0; index < execution.getState().getLoadedInstanceCount(); index++) {
+      Instance instance = execution.getState().getLoadedInstance(index);
+      if (instance.getAttributes().getHasOutdatedAnnouncements()
+          && !execution.getInterpreter().hasDeferredSteps(instance)) {
+        instance.editAttributes().clearHasOutdatedAnnouncements();
+        updateAnnouncements(instance);
+        isUpdated = true;
+      }
+    }
+    return isUpdated;
+  }
+
+  private void updateAnnouncements(Instance instance) {
+    if (instance.getElementCount() == 0) {
+      return;
+    }
+    instance.loadSearchableElements();
+    for (Element owner : List.copyOf(instance.getLoadedElements())) {
+      if (owner.mayHaveDueTimer(Long.MAX_VALUE) && owner.isLive()) {
+        for (TimerRecord timer : owner.getDetails().getTimersList()) {
+          if (needsTrial(owner, timer)) {
+            tryRequestTrial(owner, timer);
+          } else {
+            replaceAnnouncements(owner, timer.getEventIndex(), Set.of());
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Runs the step of a timer ahead of its time, with the timers that follow at once, and returns
+   * the waits that it begins. The caller must discard the effects.
+   */
+  public Set<Wait> runTrial(ElementRef ownerRef, int eventIndex) {
+    Set<Wait> waits = new LinkedHashSet<>();
+    Element owner = execution.getState().findElement(ownerRef);
+    TimerRecord timer = owner == null || !owner.isLive() ? null : findTimer(owner, eventIndex);
+    if (owner == null || timer == null) {
+      return waits;
+    }
+    Instance instance = owner.getInstance();
+    execution.getState().getBudget().beginTrial();
+    long firstKey = execution.getTransaction().generateKey();
+    TimerEntries entries = new TimerEntries(execution, instance);
+    execution.getEvents().triggerTimerEarly(owner, getEvent(owner, timer));
+    do {
+      execution.runUntilIdle();
+    } while (execution.getState().getBudget().allowsStep()
+        && entries.tryFireEarlierTimer(TimerEntries.createId(owner.getKey(), timer)));
+    for (Subscription subscription : instance.getLoadedSubscriptions()) {
+      if (subscription.getKey() > firstKey && subscription.isForMessages()) {
+        waits.add(new Wait(subscription.getName(), subscription.getCorrelationKey()));
+      }
+    }
+    return waits;
+  }
+
+  /** Announces {@code trialWaits} and the model's waits, except those that the owner has. */
+  public void replaceAnnouncements(Element owner, int eventIndex, Set<Wait> trialWaits) {
+    TimerRecord timer = findTimer(owner, eventIndex);
+    if (timer == null) {
+      return;
+    }
+    CatchEvent event = getEvent(owner, timer);
+    Set<Wait> waits = listWaits(owner, event, event.getNextWaits().messages());
+    trialWaits.forEach(wait -> addWait(owner, wait, waits));
+    Set<Wait> announcedWaits = new HashSet<>();
+    for (long key : owner.listSubscriptionKeys()) {
+      Subscription subscription = requireNonNull(owner.getInstance().findSubscription(key));
+      if (subscription.getEventIndex() == eventIndex) {
+        announcedWaits.add(getWait(subscription));
+      } else {
+        waits.remove(new Wait(subscription.getName(), subscription.getCorrelationKey()));
+      }
+    }
+    if (!waits.equals(announcedWaits)) {
+      execution.getSubscriptions().detachSubscriptions(owner, event::equals);
+      openAnnouncements(owner, timer, waits);
+    }
+  }
+
+  private static Wait getWait(Subscription announcement) {
+    return new Wait(
+        announcement.getName().substring(Channel.ANNOUNCEMENT_PREFIX.length()),
+        announcement.getCorrelationKey());
+  }
+
+  private static boolean needsTrial(Element owner, TimerRecord timer) {
+    NextWaits next = getEvent(owner, timer).getNextWaits();
+    return next.isComputed() || (next.mayEndProcess() && !owner.getProcess().isRoot());
+  }
+
+  /** Returns false if the timer would fire before its trial. */
+  private boolean tryRequestTrial(Element owner, TimerRecord timer) {
+    boolean isLater = timer.getDueMillis() > execution.getTimeMillis() + 1;
+    if (isLater) {
+      execution.getSubscriptions().requestTrial(owner, timer.getEventIndex());
+    }
+    return isLater;
+  }
+
+  private void openAnnouncements(Element owner, TimerRecord timer, Set<Wait> waits) {
+    long dueMillis = timer.getDueMillis() - timer.getStartDelayMillis();
+    for (Wait wait : waits) {
+      execution.getSubscriptions().openAnnouncement(owner, getEvent(owner, timer), wait, dueMillis);
+    }
+  }
+
+  private Set<Wait> listWaits(
+      Element owner, CatchEvent timerEvent, List<EventDefinition.Message> messages) {
     Element scope = timerEvent instanceof StartEvent ? owner : owner.getParent();
     VariableLookup variables = scope.getVisibleVariables();
     long nowMillis = execution.getCalendarMillis();
     Set<Wait> waits = new LinkedHashSet<>(2);
-    for (EventDefinition.Message message : timerEvent.getNextMessages()) {
+    for (EventDefinition.Message message : messages) {
       try {
         String key =
             requireNonNull(message.correlationKey()).evaluateCorrelationKey(variables, nowMillis);
-        if (!key.isEmpty() && !key.equals(owner.getInstance().getPlacementKey())) {
-          String name = message.name().evaluateString(variables, nowMillis);
-          waits.add(
-              new Wait(
-                  Channel.ANNOUNCEMENT_PREFIX + StepFailure.checkName("message name", name),
-                  StepFailure.checkName("correlation key", key)));
-        }
+        String name = message.name().evaluateString(variables, nowMillis);
+        addWait(
+            owner,
+            new Wait(
+                StepFailure.checkName("message name", name),
+                StepFailure.checkName("correlation key", key)),
+            waits);
       } catch (EvaluationException | StepFailure _) {
         // The step may set the variable, and otherwise raises the incident itself.
       }
     }
     return waits;
+  }
+
+  /** Omits the instance's placement key, whose slot sees the timer itself. */
+  private static void addWait(Element owner, Wait wait, Set<Wait> waits) {
+    String key = wait.correlationKey();
+    if (!key.isEmpty() && !key.equals(owner.getInstance().getPlacementKey())) {
+      waits.add(wait);
+    }
+  }
+
+  static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
+    return owner.getDetails().getTimersList().stream()
+        .filter(timer -> timer.getEventIndex() == eventIndex)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static CatchEvent getEvent(Element owner, TimerRecord timer) {
+    return (CatchEvent) owner.getDefinition().getNode(timer.getEventIndex());
   }
 
   /** Returns the key under which publications wait for the announcement channel's first timer. */

@@ -121,7 +121,8 @@ public final class SiblingBacklogs {
 
   private void saveHeads(HeadsId id, Heads heads) {
     BacklogHeads.Builder record = BacklogHeads.newBuilder();
-    if (id.mailbox().maySpillChannels()) {
+    if (id.mailbox().maySpillChannels()
+        || (heads.hasCalledInstance && hasPagedGroups(id.mailbox()))) {
       record.addAllHeads(heads.byQueue.values());
       Set<String> names =
           heads.byQueue.keySet().stream().map(QueueId::name).collect(Collectors.toSet());
@@ -221,8 +222,10 @@ public final class SiblingBacklogs {
     for (Channel other : mailbox.getInlineChannels()) {
       mayBeStored |= other.getAttributes().getHadStoredHead();
     }
-    List<SubscriberGroup> siblings = listUndrainedSiblings(channel, group);
-    if (heads == null && !mayBeStored && siblings.isEmpty()) {
+    BacklogHead head = isShared() && hasPagedGroups(mailbox) ? findHead(channel, group) : null;
+    boolean hasCalledHead = head != null && head.getIsCalled();
+    List<SubscriberGroup> siblings = listUndrainedSiblings(channel, group, hasCalledHead);
+    if (heads == null && !mayBeStored && !hasCalledHead && siblings.isEmpty()) {
       return null;
     }
     if (mayBeStored && isShared()) {
@@ -237,15 +240,17 @@ public final class SiblingBacklogs {
   }
 
   /** Returns the other groups of the inline channels that have undrained subscribers. */
-  private List<SubscriberGroup> listUndrainedSiblings(Channel channel, SubscriberGroup group) {
+  private List<SubscriberGroup> listUndrainedSiblings(
+      Channel channel, SubscriberGroup group, boolean hasCalledHead) {
     List<SubscriberGroup> siblings = new ArrayList<>(0);
     for (Channel other : channel.getMailbox().getInlineChannels()) {
       if (other.isSignal()) {
         continue;
       }
       SubscriberGroups groups = other.getGroups();
-      // Reading all pages for each process would be quadratic.
-      boolean listsAll = isShared() && !groups.isPaged();
+      // Reading all pages for each process would be quadratic. So only a called instance with a
+      // head does, and stores the heads for its callers.
+      boolean listsAll = isShared() && (!groups.isPaged() || hasCalledHead);
       for (int index = 0, count = listsAll ? groups.loadAndCount() : 1; index < count; index++) {
         SubscriberGroup sibling =
             listsAll ? groups.getLoaded(index) : other.findGroup(group.getProcessId());
@@ -255,6 +260,15 @@ public final class SiblingBacklogs {
       }
     }
     return siblings;
+  }
+
+  private static boolean hasPagedGroups(Mailbox mailbox) {
+    for (Channel channel : mailbox.getInlineChannels()) {
+      if (channel.getGroups().isPaged()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Heads loadHeads(HeadsId id, boolean mayBeStored) {

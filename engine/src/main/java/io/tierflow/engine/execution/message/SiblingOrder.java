@@ -93,11 +93,29 @@ public final class SiblingOrder {
     }
     Element process =
         requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
+    // From this level, the channel orders the messages of all processes of a root instance.
+    boolean spansProcesses = instance.getState().getTransaction().getFeatureLevel() >= 5;
     return instance.getLoadedSubscriptions().stream()
         .filter(other -> !other.isDrained() && other.isForMessages())
         .filter(other -> other.getCorrelationKey().equals(subscription.getCorrelationKey()))
-        .filter(other -> isOwnedByProcess(instance, other, process.getKey()))
+        .filter(other -> spansProcesses || isOwnedByProcess(instance, other, process.getKey()))
         .toList();
+  }
+
+  /**
+   * Returns whether an undrained subscription may have a message that the channel of {@code
+   * subscription} has not compared with its delivery.
+   *
+   * @param loadedCount the size of {@link #listUndrained}
+   */
+  public static boolean hasOtherUndrained(
+      Instance instance, Subscription subscription, int loadedCount) {
+    int undrainedCount = instance.getAttributes().getUndrainedSubscriptionCount();
+    String key = subscription.getCorrelationKey();
+    return loadedCount < undrainedCount
+        && (instance.getState().getTransaction().getFeatureLevel() < 5
+            || instance.getState().ownsCorrelationKey(key)
+            || instance.getDrainingKeys().getEntry(key).getUndrainedCount() < undrainedCount);
   }
 
   private static boolean isOwnedByProcess(

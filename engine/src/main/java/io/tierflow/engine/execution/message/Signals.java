@@ -173,12 +173,18 @@ public final class Signals {
     if (thrower != null && thrower.isLive()) {
       InstanceClock clock = thrower.getInstance().getClock();
       int eventIndex = thrower.getNode().getIndex();
-      // As with timers, an endless cycle must advance the clock.
-      long eventMillis =
-          clock.isAtRepetitionLimit(thrower, eventIndex)
-              ? execution.getSubscriptionBarrier().getArrivalMillis(thrower.getInstance(), outboxId)
-              : entry.getPurgeBoundMillis();
-      clock.beginRepeatableStep(eventMillis, 0, thrower, eventIndex);
+      long eventMillis = entry.getPurgeBoundMillis();
+      long delayMillis = 0;
+      if (clock.isAtRepetitionLimit(thrower, eventIndex)) {
+        // As with timers, an endless cycle must advance the clock.
+        long arrivalMillis =
+            execution.getSubscriptionBarrier().getArrivalMillis(thrower.getInstance(), outboxId);
+        delayMillis =
+            clock.getTokenDelayMillis(
+                thrower, eventIndex, Math.max(0, arrivalMillis - eventMillis));
+        eventMillis = arrivalMillis;
+      }
+      clock.beginRepeatableStep(eventMillis, delayMillis, thrower, eventIndex);
       execution.getInterpreter().completeElement(thrower);
     }
   }

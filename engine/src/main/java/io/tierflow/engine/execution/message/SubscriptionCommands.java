@@ -13,11 +13,13 @@ import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.DrainingKey;
 import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
+import io.tierflow.engine.state.message.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -105,8 +107,7 @@ public final class SubscriptionCommands {
     Instance instance = execution.getState().findInstance(address.getInstance());
     if (entry == null
         || instance == null
-        || execution.getTimeMillis() - entry.getCommand().getOpen().getWaitStartMillis()
-            < MAX_FAILING_OPEN_MILLIS
+        || getAgeMillis(entry.getCommand().getOpen()) < MAX_FAILING_OPEN_MILLIS
         || execution.getInterpreter().hasDeferredSteps(instance)) {
       return;
     }
@@ -115,17 +116,46 @@ public final class SubscriptionCommands {
     }
     for (SubscriptionAddress failed : SiblingOrder.listWaitStarts(entry.getCommand()).keySet()) {
       Subscription subscription = instance.findSubscription(failed.getKey());
-      if (subscription != null && !subscription.isDrained() && subscription.isForMessages()) {
+      String description = subscription == null ? null : describeFailingWait(subscription);
+      if (subscription != null && description != null) {
+        if (subscription.getName().equals(Channel.MAIN_KEY_NAME)) {
+          // An instance from feature level 4 has the key only in this subscription.
+          instance.editAttributes().setMainKey(subscription.getCorrelationKey());
+        }
         execution
             .getEvents()
             .failSubscription(
                 requireNonNull(instance.findElement(subscription.getElementKey())),
                 subscription.getEventIndex(),
-                "The wait for the message '%s' with the correlation key '%s' cannot be registered: %s"
-                    .formatted(
-                        failed.getName(), failed.getCorrelationKey(), command.getOpenFailure()));
+                "%s cannot be registered: %s".formatted(description, command.getOpenFailure()));
       }
     }
+  }
+
+  /** The open for a signal has no time. */
+  private long getAgeMillis(OpenSubscription open) {
+    return address.getName().equals(Channel.SIGNAL_NAME)
+        ? outbox.getWaitMillis(execution.getTransaction(), address.getKey())
+        : execution.getTimeMillis() - open.getWaitStartMillis();
+  }
+
+  /** Returns null if nothing waits for the registration of {@code subscription}. */
+  private @Nullable String describeFailingWait(Subscription subscription) {
+    String key = subscription.getCorrelationKey();
+    if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
+      return "The wait for the signal '%s'".formatted(key);
+    }
+    if (subscription.isDrained()) {
+      return null;
+    }
+    if (subscription.isForMessages()) {
+      return "The wait for the message '%s' with the correlation key '%s'"
+          .formatted(subscription.getName(), key);
+    }
+    // Release 0.4.0 could not resolve this incident.
+    return execution.getTransaction().getFeatureLevel() >= 5
+        ? "The main correlation key '%s'".formatted(key)
+        : null;
   }
 
   public void recordBufferedFrom() {

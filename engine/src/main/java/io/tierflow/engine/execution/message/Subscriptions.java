@@ -2,7 +2,6 @@ package io.tierflow.engine.execution.message;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.execution.EventSubscriptions;
 import io.tierflow.engine.execution.MessageContext;
@@ -18,6 +17,7 @@ import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.HeldCloses;
 import io.tierflow.engine.state.instance.Instance;
@@ -26,7 +26,9 @@ import io.tierflow.engine.state.message.Channel;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.SmallMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,10 @@ public final class Subscriptions implements EventSubscriptions {
 
   /** By subscription key: this transaction's opens in other slots. */
   private final SmallMap<Long, SlotCommand.Builder> remoteOpens = new SmallMap<>();
+
+  private Set<TimerTrial> requestedTrials = Set.of();
+
+  private record TimerTrial(Element owner, int eventIndex) {}
 
   private record DetachedSubscription(Element process, Subscription record) {}
 
@@ -90,12 +96,38 @@ public final class Subscriptions implements EventSubscriptions {
   }
 
   @Override
-  public void announceWaits(Element owner, CatchEvent event, long dueMillis) {
-    for (AnnouncedWaits.Wait wait : AnnouncedWaits.listWaits(execution, owner, event)) {
-      assignSubscription(
-          owner,
-          event,
-          createSubscription(owner, wait.channelName(), wait.correlationKey(), dueMillis));
+  public void announceWaits(Element owner, TimerRecord timer) {
+    new AnnouncedWaits(execution).announceWaits(owner, timer);
+  }
+
+  void openAnnouncement(Element owner, FlowNode event, AnnouncedWaits.Wait wait, long dueMillis) {
+    String channelName = Channel.ANNOUNCEMENT_PREFIX + wait.name();
+    assignSubscription(
+        owner, event, createSubscription(owner, channelName, wait.correlationKey(), dueMillis));
+  }
+
+  List<Subscription> listDetachedAnnouncements(Instance instance) {
+    return detached.stream()
+        .filter(subscription -> subscription.process().getInstance().equals(instance))
+        .map(DetachedSubscription::record)
+        .filter(record -> Channel.isAnnouncement(record.getName()))
+        .toList();
+  }
+
+  void requestTrial(Element owner, int eventIndex) {
+    if (requestedTrials.isEmpty()) {
+      requestedTrials = new LinkedHashSet<>();
+    }
+    requestedTrials.add(new TimerTrial(owner, eventIndex));
+  }
+
+  /** Schedules one trial for each timer that has requested any, and still runs. */
+  public void scheduleTrials() {
+    for (TimerTrial trial : requestedTrials) {
+      if (trial.owner().isLive()
+          && AnnouncedWaits.findTimer(trial.owner(), trial.eventIndex()) != null) {
+        execution.getDueTasks().scheduleTimerTrial(trial.owner(), trial.eventIndex());
+      }
     }
   }
 
@@ -308,7 +340,8 @@ public final class Subscriptions implements EventSubscriptions {
     Instance instance = subscription.process().getInstance();
     return execution.getInterpreter().hasDeferredSteps(instance)
         && subscription.process().isLive()
-        && subscription.record().isForMessages();
+        && (subscription.record().isForMessages()
+            || Channel.isAnnouncement(subscription.record().getName()));
   }
 
   public void sendClose(HeldClose close, boolean isSettled) {

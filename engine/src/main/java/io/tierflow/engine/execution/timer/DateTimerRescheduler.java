@@ -102,6 +102,8 @@ public final class DateTimerRescheduler {
         owner.editDetails().setTimers(index, moved);
         entries.addTimer(owner, moved);
         entries.updateLateTimers(owner);
+        execution.getSubscriptions().detachSubscriptions(owner, event::equals);
+        execution.getSubscriptions().announceWaits(owner, moved);
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution.timer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.CaughtNames;
 import io.tierflow.bpmn.model.ExecutableProcess;
@@ -41,7 +43,11 @@ public final class TimerSteps {
   public static void reportUnsettled(
       FlowContext execution, Instance instance, long firedDueMillis) {
     InstanceAttributes.Builder attributes = instance.editAttributes();
-    CaughtNames signals = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+    // Without a timer, no signal waits for this step, so it need not read the called processes.
+    CaughtNames signals =
+        firedDueMillis != 0 || isInTimerStep(instance)
+            ? findSignalNames(execution, instance)
+            : getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
     var events = new TimerProgress.CaughtEvents(signals, mayCatchMessages(execution, instance));
     if (firedDueMillis != 0) {
       attributes.clearIsStepUntimed();
@@ -152,7 +158,22 @@ public final class TimerSteps {
   }
 
   private static Set<String> listSignalNames(FlowContext execution, Instance instance) {
-    CaughtNames names = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+    CaughtNames names = findSignalNames(execution, instance);
     return names.hasUnknownNames() ? Set.of(SignalBarrier.ANY_NAME) : names.constantNames();
+  }
+
+  /** Includes the names of called processes, if they are known. */
+  private static CaughtNames findSignalNames(FlowContext execution, Instance instance) {
+    Definition definition = findDefinition(execution, instance);
+    if (definition == null) {
+      return CaughtNames.NONE;
+    }
+    CaughtNames own = definition.process().getCaughtSignals();
+    return own.calls().isEmpty()
+        ? own
+        : requireNonNullElse(
+            new CalledSignalNames(execution.getState().getDefinitions())
+                .findNames(instance, definition),
+            own);
   }
 }

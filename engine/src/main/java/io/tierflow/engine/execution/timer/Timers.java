@@ -122,7 +122,7 @@ public final class Timers {
   /**
    * Gives a timer that is due at once its event time: the later of its date and {@code
    * tokenMillis}. An event at its limit of repetitions is due 1 ms from now, so an endless cycle
-   * advances the clock. The token of a finite loop keeps its own time.
+   * advances the clock. The token of a loop that may end keeps its delay.
    */
   public TimerRecord recordStartDelay(Element owner, TimerRecord timer, long tokenMillis) {
     boolean isPastDate = timer.getOverdueMillis() != 0;
@@ -134,7 +134,7 @@ public final class Timers {
     long dateMillis = timer.getHasDates() ? timer.getDueMillis() - timer.getOverdueMillis() : 0;
     if (dateMillis <= tokenMillis && clock.isAtRepetitionLimit(owner, timer.getEventIndex())) {
       long delayMillis =
-          clock.repeatsForNextItem(owner, timer.getEventIndex()) ? slotMillis + 1 - tokenMillis : 0;
+          clock.getTokenDelayMillis(owner, timer.getEventIndex(), slotMillis + 1 - tokenMillis);
       return setDueTime(
           timer.toBuilder().setTokenDelayMillis(delayMillis), calendarMillis + 1, false);
     }

@@ -15,6 +15,8 @@ import java.util.List;
  */
 public final class BufferedBounds {
   /** The ranks of the tree's entries. */
+  private static final int DEFERRED_UNTIL_FIRST = -1;
+
   private static final int DEFERRED = 0;
 
   private static final int NOT_DEFERRED = 1;
@@ -35,6 +37,12 @@ public final class BufferedBounds {
         : first.getMillis();
   }
 
+  /** Returns the bound of {@code subscription}, or 0. */
+  public long getMillis(Subscription subscription) {
+    TreeEntry entry = tree.findEntry(subscription.getKey());
+    return entry == null ? 0 : entry.getMillis();
+  }
+
   /** Returns by how much any bound may be later than the same instant in this slot's time. */
   public long getLeadMillis() {
     return attributes.getBoundLeadMillis();
@@ -53,20 +61,32 @@ public final class BufferedBounds {
 
   /** Notes that the message at the bound of {@code subscription}, if any, has not been applied. */
   public void markDeferred(Subscription subscription) {
+    setRank(subscription, DEFERRED);
+  }
+
+  /** Like {@link #markDeferred}, for a message that no tolerance lets pass an earlier bound. */
+  public void markDeferredUntilFirst(Subscription subscription) {
+    setRank(subscription, DEFERRED_UNTIL_FIRST);
+  }
+
+  private void setRank(Subscription subscription, int rank) {
     TreeEntry entry = tree.findEntry(subscription.getKey());
     if (entry != null) {
-      tree.putEntry(entry.getKey(), entry.getMillis(), DEFERRED);
+      tree.putEntry(entry.getKey(), entry.getMillis(), rank);
     }
   }
 
   /**
-   * Returns the keys of deferred subscriptions with a bound up to {@code maxMillis}, and unmarks
-   * them. It may omit any but the first.
+   * Returns the keys of deferred subscriptions that no bound precedes any more, and unmarks them.
+   * It may omit any but the first.
    */
-  public List<Long> takeDeferredKeys(long maxMillis) {
+  public List<Long> takeDeferredKeys(long toleranceMillis) {
+    long firstMillis = getFirstMillis();
     List<Long> keys = new ArrayList<>(1);
     for (TreeEntry entry : tree.listRootEntries()) {
-      if (entry.getRank() == DEFERRED && entry.getMillis() <= maxMillis) {
+      if (entry.getRank() != NOT_DEFERRED
+          && entry.getMillis()
+              <= firstMillis + (entry.getRank() == DEFERRED ? toleranceMillis : 0)) {
         tree.putEntry(entry.getKey(), entry.getMillis(), NOT_DEFERRED);
         keys.add(entry.getKey());
       }

@@ -300,6 +300,13 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     return true;
   }
 
+  /** Loads all elements, unless the instance has too many to search them. */
+  public void loadSearchableElements() {
+    if (getElementCount() <= MAX_SEARCHED_ELEMENTS && !areAllElementsLoaded()) {
+      getRoot().loadDescendants();
+    }
+  }
+
   /** Returns whether only the index can tell which timers are due by {@code millis}. */
   public boolean hasUnsearchableTimers(long millis) {
     return getElementCount() > MAX_SEARCHED_ELEMENTS && mayHaveUnloadedTimers(millis);
@@ -366,6 +373,22 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
   /** Returns whether this transaction's steps have read the clock or drawn a random number. */
   public boolean isNondeterministic() {
     return isNondeterministic;
+  }
+
+  void recordVariableChange(Element scope, String name) {
+    if (getAttributes().getFiredEventsCount() > 0) {
+      getClock().recordVariableChange(scope);
+    }
+    if (scope.getDefinition().process().affectsWaitsBehindTimers(name)) {
+      markAnnouncementsOutdated();
+    }
+  }
+
+  /** Makes the timers announce their waits again, once no steps remain. */
+  public void markAnnouncementsOutdated() {
+    if (state.getTransaction().getFeatureLevel() >= 5) {
+      editAttributes().setHasOutdatedAnnouncements(true);
+    }
   }
 
   void markNondeterministic() {

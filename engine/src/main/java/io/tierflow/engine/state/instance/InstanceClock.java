@@ -1,6 +1,7 @@
 package io.tierflow.engine.state.instance;
 
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.schema.FiredEvent;
 import io.tierflow.engine.schema.InstanceAttributes;
 
@@ -17,8 +18,9 @@ public final class InstanceClock {
   private static final int MIN_FEATURE_LEVEL = 5;
 
   /**
-   * No rule can tell whether a cycle ends, and an endless one must not hold signals and the purge
-   * bound for ever. So an event repeats at most this often at one logical time.
+   * No rule can tell whether a cycle ends, and an endless one must not hold inputs and signals for
+   * ever. So an event repeats at most this often at one logical time. Its token may keep an earlier
+   * time: see {@link #getTokenDelayMillis}.
    */
   private static final int MAX_REPETITION_COUNT = 50;
 
@@ -83,6 +85,8 @@ public final class InstanceClock {
       long eventMillis, long tokenDelayMillis, Element owner, int eventIndex) {
     // A cycle that has reached the limit advances the clock with each further repetition.
     boolean isAtLimit = isAtRepetitionLimit(owner, eventIndex);
+    int unchangedCount =
+        hasFired(owner, eventIndex) ? getFiredEvent(owner, eventIndex).getUnchangedCount() : 0;
     advanceTo(eventMillis);
     beginStep(eventMillis - tokenDelayMillis);
     int index = findFiredIndex(owner, eventIndex);
@@ -99,8 +103,20 @@ public final class InstanceClock {
     } else if (index >= 0) {
       fired.setRepetitionCount(fired.getRepetitionCount() + 1);
     }
-    if (fired.getRepetitionCount() >= MAX_REPETITION_COUNT) {
-      fired.setOwnerKey(owner.getKey());
+    if (supportsLateSteps()) {
+      fired
+          .setOwnerKey(owner.getKey())
+          .setTokenDelayMillis(tokenDelayMillis)
+          .setUnchangedCount(Math.min(unchangedCount + 1, MAX_REPETITION_COUNT));
+    }
+  }
+
+  /** Notes a new value of a variable in {@code scope}, which may end a cycle inside that scope. */
+  void recordVariableChange(Element scope) {
+    for (int index = 0; index < instance.getAttributes().getFiredEventsCount(); index++) {
+      if (scope.getKey() <= instance.getAttributes().getFiredEventsOrBuilder(index).getOwnerKey()) {
+        instance.editAttributes().getFiredEventsBuilder(index).clearUnchangedCount();
+      }
     }
   }
 
@@ -124,12 +140,31 @@ public final class InstanceClock {
   }
 
   /**
-   * Returns whether an event at its limit repeats for a new item of a multi-instance that was
-   * active at its last firing. That can happen only finitely often, so the token may keep its time.
+   * Returns by how much the token's time precedes the next firing of an event at its limit. A
+   * repetition takes its real duration, unless that reaches the tolerance and so contains a delay.
+   * A cycle that changes no variable can be ended only by an input or by the real time, so its
+   * token has the real time.
+   *
+   * @param lagMillis the real time of that firing minus the token's time
    */
-  public boolean repeatsForNextItem(Element owner, int eventIndex) {
-    long lastKey =
-        instance.getAttributes().getFiredEvents(findFiredIndex(owner, eventIndex)).getOwnerKey();
+  public long getTokenDelayMillis(Element owner, int eventIndex, long lagMillis) {
+    FiredEvent fired = getFiredEvent(owner, eventIndex);
+    if (repeatsForNextItem(owner, fired.getOwnerKey())) {
+      return lagMillis;
+    }
+    if (!supportsLateSteps() || fired.getUnchangedCount() >= MAX_REPETITION_COUNT) {
+      return 0;
+    }
+    return lagMillis - fired.getTokenDelayMillis() < SlotCommandTimes.TOLERANCE_MILLIS
+        ? Math.min(lagMillis, fired.getTokenDelayMillis())
+        : lagMillis;
+  }
+
+  /**
+   * Returns whether an event repeats for a new item of a multi-instance that was active at its last
+   * firing, whose element had {@code lastKey}. That can happen only finitely often.
+   */
+  private static boolean repeatsForNextItem(Element owner, long lastKey) {
     for (Element item = owner; !item.isRoot() && item.getKey() > lastKey; item = item.getParent()) {
       Element parent = item.getParent();
       if (parent.getNode() instanceof MultiInstanceBody && parent.getKey() < lastKey) {
@@ -141,6 +176,10 @@ public final class InstanceClock {
 
   private int getMaxRepetitionCount() {
     return supportsLateSteps() ? MAX_REPETITION_COUNT : 0;
+  }
+
+  private FiredEvent getFiredEvent(Element owner, int eventIndex) {
+    return instance.getAttributes().getFiredEvents(findFiredIndex(owner, eventIndex));
   }
 
   private int findFiredIndex(Element owner, int eventIndex) {

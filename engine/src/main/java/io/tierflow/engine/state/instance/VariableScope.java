@@ -156,6 +156,9 @@ public final class VariableScope implements VariableLookup {
     }
     writtenBytes += value.length;
     isChanged = true;
+    if (!Arrays.equals(previous, value)) {
+      element.getInstance().recordVariableChange(element, name);
+    }
     VariableListener listener = element.getInstance().getVariableListener();
     if (listener != null) {
       listener.onVariableSet(element, name, value);

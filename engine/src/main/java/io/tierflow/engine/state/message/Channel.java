@@ -397,9 +397,10 @@ public final class Channel {
   }
 
   /**
-   * Searches from the end of the queue and then from its head. If both fail, the subscriber goes to
-   * the end, and its wait counts from there. Only one with a buffered message, which it could miss
-   * there, goes too early. All that it passes then match that message too, so none is settled.
+   * Searches from the end of the queue and then from its head. Other calls of the same root
+   * instance do not count toward the limit. If both fail, the subscriber goes to the end, and its
+   * wait counts from there. Only one with a buffered message, which it could miss there, goes too
+   * early. All that it passes then match that message too, so none is settled.
    */
   private long findPredecessor(SubscriberGroup group, Subscriber subscriber) {
     long key = group.lastSubscriberKey;
@@ -408,10 +409,11 @@ public final class Channel {
         && tryQueueByArrival(group, subscriber, getSubscriber(key))) {
       return key;
     }
-    for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
+    for (int step = 0; step < MAX_INSERTION_STEPS; ) {
       if (key == 0 || !subscriber.waitsLongerThan(getSubscriber(key))) {
         return key;
       }
+      step += subscriber.isOrderedByKey(getSubscriber(key)) ? 0 : 1;
       key = getSubscriber(key).previousKey;
     }
     long previousKey = 0;

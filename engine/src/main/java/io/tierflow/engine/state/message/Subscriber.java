@@ -90,12 +90,15 @@ public final class Subscriber {
     return waitStartMillis;
   }
 
-  /** One instance's calls can begin to wait at the same time, so their keys order them. */
   boolean waitsLongerThan(Subscriber other) {
-    if (rootInstanceKey == other.rootInstanceKey && calledInstanceKey != other.calledInstanceKey) {
-      return getKey() < other.getKey();
-    }
-    return waitStartMillis < other.waitStartMillis;
+    return isOrderedByKey(other)
+        ? getKey() < other.getKey()
+        : waitStartMillis < other.waitStartMillis;
+  }
+
+  /** One instance's calls can begin to wait at the same time, so their keys order them. */
+  boolean isOrderedByKey(Subscriber other) {
+    return rootInstanceKey == other.rootInstanceKey && calledInstanceKey != other.calledInstanceKey;
   }
 
   /** A wait for a signal matches by position alone, so it starts after every expiry. */
