@@ -122,6 +122,24 @@ class CostlyStepTest extends EngineFixture {
     assertThat(cluster.nowMillis - startMillis).as("virtual time").isGreaterThan(8 * 50);
   }
 
+  /** The delivery continues the first instance's steps during their pauses. */
+  @Test
+  void stepsThatSkipTheirPausesDoNotDelayAnotherInstance() {
+    String script =
+        createScript("sum", "sum", "=sum(for i in 1..20000 return i)", createLoop(true, "", ""));
+    client.deployResource(createProcess("other", connectItems(START, script)));
+    client.publishMessage("scan", "remote", MessageClient.HOUR_MILLIS, "{}");
+    deployAndStart(
+        "{'key':'remote','items':" + formatRange(100) + "}",
+        connectItems(START, createNode("parallelGateway", "fork"), script),
+        connectItems("fork", createCatch("wait", Models.createMessage("scan"))));
+    long startMillis = cluster.nowMillis;
+
+    client.createInstance("other", "k", "{'items':" + formatRange(5) + "}");
+
+    assertThat(cluster.nowMillis - startMillis).as("time of five steps").isLessThan(1_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {6_000, 8_000, 20_000})
   void costlyStepsGetAThirdOfTheTimeWhateverTheirSize(int termCount) {

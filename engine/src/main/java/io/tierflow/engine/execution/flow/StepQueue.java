@@ -164,7 +164,7 @@ public final class StepQueue {
       record.setRunKey(execution.getTransaction().generateKey());
     }
     repetitions.saveCounts(record);
-    long pauseMillis = reservePause(record.getSpentWork());
+    long pauseMillis = reservePause(record.getSpentWork(), record.getTaskDueMillis());
     List<Element> elements = List.copyOf(appended);
     for (int start = 0; start < elements.size(); start += MAX_PAGE_KEY_COUNT) {
       appendPage(elements.subList(start, Math.min(elements.size(), start + MAX_PAGE_KEY_COUNT)));
@@ -181,11 +181,17 @@ public final class StepQueue {
     }
   }
 
-  /** Returns how long the instance waits for its next transaction. */
-  private long reservePause(long earlierWork) {
+  /**
+   * Returns how long the instance waits for its next transaction. If a message has continued it
+   * before {@code pauseEndMillis}, it keeps that pause: only other instances would wait for more.
+   */
+  private long reservePause(long earlierWork, long pauseEndMillis) {
     long work = execution.getState().getBudget().getSpentWork();
     if (work < 2L * WorkBudget.DEFAULT_LIMIT || earlierWork + work < UNPAUSED_WORK) {
       return 0;
+    }
+    if (pauseEndMillis > execution.getTimeMillis()) {
+      return pauseEndMillis - execution.getTimeMillis();
     }
     CostlyWorkSchedule schedule = execution.getServices().host().getCostlyWorkSchedule();
     long nowMillis = execution.getServices().host().getMonotonicMillis();
