@@ -162,8 +162,12 @@ public final class Timers {
       // At the due time itself, the interval until that date would be zero.
       return restartCycle(next, event, variables, Math.max(calendarMillis, previousMillis + 1));
     }
-    return startWait(
-        next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
+    // Only a due time of release 0.1.0 has drifted. A migration's stands for no occurrence.
+    long nextMillis =
+        cycle.hasDates() && !lacksWait(timer)
+            ? cycle.getResumedDueMillis(next.getFiredCount(), calendarMillis)
+            : cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis);
+    return startWait(next, cycle, nextMillis);
   }
 
   /** Returns the new {@code timer} as it continues after {@code firedCount} earlier firings. */
