@@ -18,6 +18,9 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.codec.SlotCommandTimes;
+import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Request;
@@ -131,6 +134,23 @@ class AnnouncedWaitTest extends EngineFixture {
     cluster.runFor(1_000);
 
     assertThat(searchRemoteKey()).map(ConfirmHit::getSubscriptionKeysCount).containsExactly(1);
+  }
+
+  @Test
+  void timerOfAPartitionWhoseClockIsBehindDelaysNoPublicationBeforeItIsDue() {
+    cluster.slotCommandInterceptor =
+        payload -> {
+          SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
+          return SlotCommandTimes.shiftTimes(command, command.hasOpen() ? -600_000 : 0)
+              .toByteString();
+        };
+    deployAndStart(VARIABLES, PATH);
+    cluster.runFor(100);
+
+    assertThat(isAnsweredAtOnce("scan", "remote")).isTrue();
+
+    publishDuringOutage();
+    assertThat(client.activateJobs("received")).hasSize(1);
   }
 
   @Test
