@@ -21,6 +21,7 @@ A cut needs one instant T: nothing that arrives after T is in it, and nothing ou
 2. A notice gives each node that bound for T, one tick ahead. The control leader raises the checkpoint no earlier than T, and defers its routine raises meanwhile.
 3. A partition runs no command from the bound until it has the next number, or until a timeout. A slow node thus pauses earlier and longer, and no other waits for it.
 4. A partition confirms the cut if it has run none after the bound, and has led since before it. A cut without all confirmations is replaced, and unless a leader has changed, the lead and the timeout double.
+5. Cuts are at least five pauses apart. In the first version, a control group that needed 0.9 s per commit would have paused all partitions for 90% of the time.
 
 A lost notice or a timeout therefore costs a point, and never its order. Only the rate of the clocks is assumed. The routine raises are no points, and stay unannounced.
 

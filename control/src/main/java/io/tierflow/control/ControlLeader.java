@@ -432,6 +432,9 @@ final class ControlLeader {
     if (!added.isEmpty()) {
       unappliedDeploymentsByIndex.put(index, added);
     }
-    session.confirmLeadership(() -> publisher.publishDelta(result, delta));
+    session.confirmLeadership(() -> {
+      publisher.publishDelta(result, delta);
+      cuts.onCommitted(result.getCheckpoint());
+    });
   }
 }

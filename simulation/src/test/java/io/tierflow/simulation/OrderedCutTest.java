@@ -12,6 +12,7 @@ import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -92,7 +93,26 @@ class OrderedCutTest {
     archive.startArchive();
     delayControlMessages(900, _ -> true);
 
-    assertThat(measureLongestWrite(Duration.ofSeconds(8))).isLessThan(Duration.ofMillis(100));
+    assertThat(Collections.max(measureWrites(Duration.ofSeconds(8))))
+        .isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void slowMetadataLeavesMostOfTheTimeForWrites() {
+    archive.startArchive();
+    scenario.network.addFilter((_, _, envelope) ->
+        envelope.getControl().hasUpdate()
+            ? Duration.ofMillis(900).toNanos()
+            : SimulatedNetwork.Filter.PASS);
+    long sequence = archive.getChain().getSequence();
+
+    Duration pauses =
+        measureWrites(Duration.ofSeconds(20)).stream()
+            .filter(duration -> duration.toMillis() > 100)
+            .reduce(Duration.ZERO, Duration::plus);
+
+    assertThat(pauses).isLessThan(Duration.ofSeconds(8));
+    assertThat(archive.getChain().getSequence()).isGreaterThan(sequence + 3);
   }
 
   @Test
@@ -104,7 +124,7 @@ class OrderedCutTest {
 
     scenario.getLeader(0).stop(Termination.POWER_LOSS);
 
-    assertThat(measureLongestWrite(Duration.ofSeconds(2)))
+    assertThat(Collections.max(measureWrites(Duration.ofSeconds(2))))
         .isBetween(Duration.ofMillis(200), Duration.ofMillis(300));
   }
 
@@ -156,15 +176,15 @@ class OrderedCutTest {
     }
   }
 
-  private Duration measureLongestWrite(Duration duration) {
+  private List<Duration> measureWrites(Duration duration) {
     long endNanos = getNowNanos() + duration.toNanos();
-    long longestNanos = 0;
+    List<Duration> durations = new ArrayList<>();
     while (getNowNanos() < endNanos) {
       long startNanos = getNowNanos();
       scenario.writeRegister(early.gateway(), early.instanceKey(), ++value);
-      longestNanos = Math.max(longestNanos, getNowNanos() - startNanos);
+      durations.add(Duration.ofNanos(getNowNanos() - startNanos));
     }
-    return Duration.ofNanos(longestNanos);
+    return durations;
   }
 
   private long getNowNanos() {

@@ -1,6 +1,7 @@
 package io.tierflow.control.backup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.state.ClusterState;
@@ -31,7 +32,10 @@ public final class CutScheduler {
 
   private static final long MIN_LEAD_MILLIS = 250;
   private static final long MAX_LEAD_MILLIS = 4_000;
-  private static final long LEAD_DECAY_INTERVAL_MILLIS = 60_000;
+  private static final long LEAD_DECAY_INTERVAL_MILLIS = 20_000;
+
+  /** Two cuts are at least this many expected pauses apart, so slow ones leave time for work. */
+  private static final int PAUSES_PER_INTERVAL = 5;
 
   /** Two nodes' monotonic clocks drift apart by at most one part in this many. */
   private static final long DRIFT_DIVISOR = 1_000;
@@ -45,7 +49,13 @@ public final class CutScheduler {
   private long leadMillis = MIN_LEAD_MILLIS;
 
   private long millisSinceLeadChange;
+  private long millisSinceCut = Integer.MAX_VALUE;
   private long tickNanos;
+
+  /** From the last cut to the commit of its end, for which all partitions have paused. */
+  private long commitMillis;
+
+  private @Nullable Announcement uncommitted;
   private @Nullable Announcement announcement;
 
   /** Null unless the current tick has ended an announced checkpoint. */
@@ -139,6 +149,7 @@ public final class CutScheduler {
     tickNanos = startNanos;
     tickCut = null;
     millisSinceLeadChange += tickMillis;
+    millisSinceCut += tickMillis;
     Announcement current = announcement;
     if (current == null || !hasAnnouncedCut()) {
       announcement = null;
@@ -147,9 +158,19 @@ public final class CutScheduler {
     current.remainingMillis -= tickMillis;
     if (current.remainingMillis <= 0) {
       announcement = null;
+      uncommitted = current;
+      millisSinceCut = 0;
       OrderedCut ended = new OrderedCut(current);
       // The raise can skip numbers.
       tickCut = ended.description.getCheckpoint() == current.checkpoint ? ended : null;
+    }
+  }
+
+  public void onCommitted(long checkpoint) {
+    if (uncommitted != null && checkpoint > uncommitted.checkpoint) {
+      commitMillis =
+          NANOSECONDS.toMillis(context.loop().getMonotonicNanos() - uncommitted.cutNanos);
+      uncommitted = null;
     }
   }
 
@@ -183,7 +204,10 @@ public final class CutScheduler {
 
   /** Announces a cut that is due in {@code dueMillis}, unless a later tick suffices for that. */
   void announceCut(long dueMillis) {
-    if (dueMillis > leadMillis
+    // A raised lead shows that some partition needs more than half of it.
+    long pauseMillis =
+        Math.clamp(commitMillis, leadMillis > MIN_LEAD_MILLIS ? leadMillis / 2 : 0, leadMillis);
+    if (Math.max(dueMillis, PAUSES_PER_INTERVAL * pauseMillis - millisSinceCut) > leadMillis
         || hasAnnouncedCut()
         || state.getHeader().getFeatureLevel() < CutNotices.FEATURE_LEVEL) {
       return;
