@@ -17,6 +17,7 @@ import io.tierflow.protocol.event.AcknowledgeRequest;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.event.Gap;
 import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.EventConsumerRecord;
 import io.tierflow.protocol.schema.EventSegment;
@@ -430,6 +431,33 @@ class HistoryRulesTest {
     drainNode(1);
     state.editHeader().setFeatureLevel(5);
     drainNode(2);
+  }
+
+  /** A control leader of 0.4.0 would accept these requests. */
+  @Test
+  void receivingNodeRefusesAMoveThatWouldDropTheIndex() throws RefusalException {
+    state.editHeader().setFeatureLevel(4);
+    acknowledgeCheckpoint(Limits.INDEX_CONSUMER_NAME, 0);
+    Metadata.Builder metadata =
+        Metadata.newBuilder()
+            .setFeatureLevel(4)
+            .setHistory(getHistory())
+            .addAllMembers(state.getMembers());
+    ControlRequest.Builder move = ControlRequest.newBuilder();
+    move.getHistoryBuilder().getConfigureBuilder().setIndexNodeId(1);
+    List<ControlRequest> requests =
+        List.of(
+            move.build(),
+            ControlRequest.newBuilder().setDrainNodeId(2).build(),
+            ControlRequest.newBuilder().setRemoveNodeId(2).build());
+
+    assertThat(requests).allMatch(request -> Histories.findMoveRefusal(metadata, request) != null);
+    assertThat(
+            Histories.findMoveRefusal(
+                metadata, ControlRequest.newBuilder().setRemoveNodeId(1).build()))
+        .isNull();
+    metadata.setFeatureLevel(5);
+    assertThat(requests).allMatch(request -> Histories.findMoveRefusal(metadata, request) == null);
   }
 
   private void drainNode(int nodeId) throws RefusalException {

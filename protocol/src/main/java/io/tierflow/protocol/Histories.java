@@ -1,10 +1,12 @@
 package io.tierflow.protocol;
 
 import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.History;
 import io.tierflow.protocol.schema.HistorySettings;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.MetadataOrBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Queries on the events and the index in the metadata. */
 public final class Histories {
@@ -27,6 +29,34 @@ public final class Histories {
         && mayHaveIndexFile(history)
         && (history.getSettings().getIndexNodeId() == member.getNodeId()
             || history.getFormerIndexNodeIdsList().contains(member.getNodeId()));
+  }
+
+  /** Returns why the index cannot leave {@code member} with its history, or null. */
+  public static @Nullable String findMoveRefusal(MetadataOrBuilder metadata, Member member) {
+    return !hasRetainingLevel(metadata) && holdsIndex(metadata, member)
+        ? "node %d has the index of the searches, which cannot be copied at feature level %d; run 'tierflow upgrade finalize' first, or stop the node to drop the index's history"
+            .formatted(member.getNodeId(), metadata.getFeatureLevel())
+        : null;
+  }
+
+  /**
+   * The node that receives {@code request} asks this, because a control leader of 0.4.0 does not.
+   */
+  public static @Nullable String findMoveRefusal(
+      MetadataOrBuilder metadata, ControlRequest request) {
+    int indexNodeId = metadata.getHistory().getSettings().getIndexNodeId();
+    HistorySettings change = request.getHistory().getConfigure();
+    for (Member member : metadata.getMembersList()) {
+      boolean isEvacuated =
+          (request.hasDrainNodeId() && request.getDrainNodeId() == indexNodeId)
+              || (request.hasRemoveNodeId() && request.getRemoveNodeId() == indexNodeId);
+      if (member.getNodeId() == indexNodeId
+          && ((isEvacuated && member.getIntent() == Member.Intent.SERVE)
+              || (change.hasIndexNodeId() && change.getIndexNodeId() != indexNodeId))) {
+        return findMoveRefusal(metadata, member);
+      }
+    }
+    return null;
   }
 
   /** Returns whether a file of the index on {@code nodeId} could be copied, but is not known. */

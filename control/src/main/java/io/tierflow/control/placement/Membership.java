@@ -117,12 +117,9 @@ public final class Membership {
   /** Refuses a request that would take the index from {@code nodeId} without its history. */
   public static void checkIndexMove(ClusterState state, int nodeId) throws RefusalException {
     Member member = state.findMember(nodeId);
-    if (!Histories.hasRetainingLevel(state.getHeader())
-        && member != null
-        && Histories.holdsIndex(state.getHeader(), member)) {
-      throw new RefusalException(
-          "node %d has the index of the searches, which cannot be copied at feature level %d; run 'tierflow upgrade finalize' first, or stop the node to drop the index's history"
-              .formatted(nodeId, state.getHeader().getFeatureLevel()));
+    String refusal = member == null ? null : Histories.findMoveRefusal(state.getHeader(), member);
+    if (refusal != null) {
+      throw new RefusalException(refusal);
     }
   }
 

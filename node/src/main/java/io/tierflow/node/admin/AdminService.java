@@ -10,6 +10,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.tierflow.node.core.NodeCore;
+import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
@@ -70,11 +71,15 @@ public final class AdminService {
             createHandler(
                 loop,
                 (ControlRequest request, Consumer<ControlResponse> callback) -> {
-                  if (request.hasDeploy()) {
+                  String refusal =
+                      request.hasDeploy()
+                          ? "Use DeployResource, which validates the resources"
+                          : Histories.findMoveRefusal(core.getMetadata(), request);
+                  if (refusal != null) {
                     callback.accept(
                         ControlResponse.newBuilder()
                             .setStatus(ControlResponse.Status.REFUSED)
-                            .setErrorMessage("Use DeployResource, which validates the resources")
+                            .setErrorMessage(refusal)
                             .build());
                   } else {
                     core.getControlPlane().submitRequest(request, CONTROL_TIMEOUT_MILLIS, callback);
