@@ -1,6 +1,6 @@
 # A new compensation handler missed an earlier completion
 
-**Found by** the author of the rule that accepts an activity ahead of a token.
+**Found by** the author of the rule that accepts an activity ahead of a token. An independent test showed it behind a non-interrupting event.
 
 **Cause.** A token's position implies the past only if no other token can reach the activity, and no repair has displaced one.
 

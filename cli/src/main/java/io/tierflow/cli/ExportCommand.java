@@ -11,7 +11,7 @@ import io.tierflow.export.GrpcEventSource;
 import io.tierflow.export.JsonLinesSink;
 import io.tierflow.export.KafkaSink;
 import io.tierflow.export.TrackedSink;
-import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.FullIndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.PostgresDatabase;
 import io.tierflow.history.stream.EventConsumer;
@@ -160,7 +160,7 @@ final class ExportCommand implements Callable<Integer> {
   private EventSink.Factory createDatabaseSinks() {
     PostgresDatabase database = new PostgresDatabase(destination);
     RetentionLimits limits = new RetentionLimits(retention, maxBytes);
-    return () -> IndexSink.openSink(database, limits);
+    return FullIndexSink.createFactory(database, limits);
   }
 
   private EventSink.Factory createStreamSinks() throws IOException {

@@ -24,6 +24,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.repair.ElementSearch;
+import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.MigrationPlan;
@@ -445,6 +446,31 @@ class MigrationTest extends EngineFixture {
       client.completeJob("b", "{}");
       assertThat(client.activateJobs("refund")).as("a completion before the migration").hasSize(1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "5, 1"})
+  void removalOfAnOutputVariableIsAnEventFromLevel5(int featureLevel, int expectedCount) {
+    cluster.featureLevel = featureLevel;
+    cluster.historyLevel = Level.VARIABLES;
+    EventReplay replay = new EventReplay(cluster);
+    UnaryOperator<String> createModel =
+        name ->
+            connectItems(
+                START,
+                createNode(
+                    "serviceTask",
+                    "a",
+                    createExtensions(createJobType("a")),
+                    createLoop(false, "outputCollection='all' outputElement='=" + name + "'", "")));
+    long key = deployAndStart("{'items':[1]}", createModel.apply("reslt"));
+
+    repair.migrateInstance(key, repair.deployProcess(PROCESS, createModel.apply("result")));
+
+    assertThat(replay.readEvents())
+        .filteredOn(event -> event.getVariable().getIsRemoved())
+        .hasSize(expectedCount)
+        .allMatch(event -> event.getVariable().getName().equals("reslt"));
   }
 
   @Test

@@ -28,6 +28,7 @@ import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -412,6 +413,84 @@ class ModificationTest extends EngineFixture {
     repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("x")));
 
     assertThat(client.getVariables(key)).containsEntry("costs", "[7,null,null]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void skippedItemReadsNoResultOfAnother(boolean isSequential) {
+    String loop =
+        createLoop(
+            isSequential,
+            "outputCollection='costs' outputElement='=[item, cost]'",
+            "=numberOfCompletedInstances >= 2 and cost = 7");
+    long key =
+        deployAndStart(
+            "{'items':[1,2,3]}",
+            connectItems(
+                START,
+                createNode("serviceTask", "x", createExtensions(Models.createJobType("x")), loop),
+                createTask("after")));
+    List<LeasedJob> jobs = new ArrayList<>(client.activateJobs("x"));
+    client.completeJob(jobs.getFirst(), "{'cost':7}");
+    jobs.addAll(client.activateJobs("x"));
+
+    repair.modifyInstance(
+        key, Modification.newBuilder().addSkips(selectKey(jobs.get(1).getElementInstanceKey())));
+    jobs.addAll(client.activateJobs("x"));
+    client.completeJob(jobs.get(2), "{'cost':9}");
+
+    assertThat(client.getVariables(key)).containsEntry("costs", "[[1,7],null,[3,9]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 1"})
+  void skippedScopeKeepsTheCompletionsOfItsRunningScopes(boolean isLoop, int expectedCount) {
+    String tasks =
+        connectItems(createNode("startEvent", "in"), createTask("book"), createTask("confirm"))
+            + MigrationEquivalenceTest.createHandler("book", "refund");
+    String booking =
+        isLoop
+            ? createNode("subProcess", "booking", createLoop(false, "", ""), tasks)
+            : createNode(
+                "subProcess",
+                "booking",
+                connectItems(
+                    createNode("startEvent", "outer"), createNode("subProcess", "nested", tasks)));
+    long key =
+        deployAndStart(
+            "{'items':[1,2]}",
+            connectItems(
+                START,
+                booking,
+                createNode("intermediateThrowEvent", "throw", "<compensateEventDefinition/>")));
+    client.activateJobs("book").forEach(job -> client.completeJob(job, "{}"));
+
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectId("booking")));
+
+    assertThat(client.activateJobs("refund")).hasSize(expectedCount);
+  }
+
+  @Test
+  void parallelJoinIsActivatedOnlyWithoutOtherTokensForIt() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                    START,
+                    createNode("parallelGateway", "fork"),
+                    createTask("label"),
+                    createNode("parallelGateway", "join"),
+                    createTask("ship"))
+                + connectItems("fork", createTask("customs"), "join"));
+    Modification.Builder move = createMove("label", "join");
+
+    assertRejected(key, move, FAILED_PRECONDITION, "would fire without");
+    client.completeJob("customs", "{}");
+    assertRejected(key, move, FAILED_PRECONDITION, "would fire without");
+    repair.modifyInstance(key, move.addTerminations(selectId("join")));
+
+    client.completeJob("ship", "{}");
+    assertThat(client.isRunning(key)).isFalse();
   }
 
   @ParameterizedTest

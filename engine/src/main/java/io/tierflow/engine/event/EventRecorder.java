@@ -1,5 +1,6 @@
 package io.tierflow.engine.event;
 
+import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.api.EngineHost;
@@ -148,6 +149,14 @@ public final class EventRecorder implements VariableListener {
       pending.addEvent(
           scope,
           Event.newBuilder().setVariable(EventDescriptions.describeVariable(scope, name, value)));
+    }
+  }
+
+  /** For a variable that an earlier transaction has set to null. */
+  public void recordVariableRemoval(Element scope, String name) {
+    if (hasLevel(scope, Level.VARIABLES) && state.getTransaction().getFeatureLevel() >= 5) {
+      var variable = EventDescriptions.describeVariable(scope, name, JsonDocuments.encodeNull());
+      pending.addEvent(scope, Event.newBuilder().setVariable(variable.setIsRemoved(true)));
     }
   }
 

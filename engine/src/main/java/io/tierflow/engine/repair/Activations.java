@@ -12,6 +12,7 @@ import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.ParallelGateway;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.FlowContext;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Activates elements of one process instance without a token, and creates their missing scopes. */
@@ -129,6 +131,41 @@ final class Activations {
     activatedElements.add(element);
     for (Activation.ScopedVariables instruction : activation.getVariablesList()) {
       setVariables(findVariableScope(element, instruction.getScopeId()), instruction);
+    }
+  }
+
+  /**
+   * An activated parallel join fires at once, so any other token for it would wait for good. Call
+   * it after the terminations.
+   *
+   * @param restartedNodes those that have been moved to themselves, and so had fired already
+   */
+  void checkJoins(Set<FlowNode> restartedNodes) throws Rejection {
+    Map<FlowNode, Set<FlowNode>> successorsByNode = new HashMap<>();
+    Set<ScopeId> checkedJoins = new HashSet<>();
+    for (Element join : activatedElements) {
+      FlowNode node = join.getNode();
+      Element scope = join.getParent();
+      if (!(node instanceof ParallelGateway)
+          || node.getIncoming().size() < 2
+          || restartedNodes.contains(node)
+          || !checkedJoins.add(new ScopeId(scope, node))) {
+        continue;
+      }
+      Stream<FlowNode> positions =
+          scope.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream()
+              .map(Element::getNode)
+              .filter(position -> !position.equals(node));
+      if (scope.getDetails().getJoinTokensList().stream()
+              .anyMatch(tokens -> ElementSearch.waitsAt(tokens, node))
+          || positions.anyMatch(position ->
+              successorsByNode
+                  .computeIfAbsent(position, UnrecordedCompletions::collectSuccessors)
+                  .contains(node))) {
+        throw createInvalidState(
+            "%s would fire without another token that waits at it or can reach it. Skip the element before it, or also terminate that token"
+                .formatted(node));
+      }
     }
   }
 

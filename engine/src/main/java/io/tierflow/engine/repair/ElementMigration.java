@@ -121,7 +121,8 @@ final class ElementMigration {
 
   /** It has no default, so a new kind of element does not compile without a decision here. */
   private void migrateStateOfKind(Definition target) throws Rejection {
-    ResultMigration result = new ResultMigration(element, sourceNode, budget);
+    ResultMigration result =
+        new ResultMigration(execution.getEventRecorder(), element, sourceNode, budget);
     result.migrateLoopVariables();
     switch (targetNode) {
       case FlowContainer container -> {

@@ -31,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One modification of one process instance. It must run within {@link AtomicChange}. */
@@ -119,6 +120,11 @@ public final class ModificationRun {
       skips.skipElement(element);
     }
     terminateElements(joinScopes);
+    activations.checkJoins(
+        moves.stream()
+            .filter(SelectedMove::isRestart)
+            .map(selected -> selected.source().getNode())
+            .collect(Collectors.toSet()));
     activations.openScopeWaits();
   }
 

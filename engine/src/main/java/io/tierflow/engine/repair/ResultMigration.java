@@ -11,6 +11,7 @@ import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.LoopDefinition;
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.engine.event.EventRecorder;
 import io.tierflow.engine.execution.flow.Interpreter;
 import io.tierflow.engine.execution.flow.ListenerVariables;
 import io.tierflow.engine.query.Rejection;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Puts the result of a migrated element where its target would have it. The source's output
  * mappings and loop have decided which variables are local.
  */
-record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget) {
+record ResultMigration(
+    EventRecorder events, Element element, FlowNode sourceNode, RepairBudget budget) {
   /** Gives an instance of a loop the local variables that the target's loop reads. */
   void migrateLoopVariables() throws Rejection {
     LoopDefinition before = findLoop(sourceNode);
@@ -78,7 +80,7 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
           || element.getVariables().definesVariable(name)) {
         continue;
       }
-      if (!isResultKnown && isDefinedOutside(name) && mayShareResults()) {
+      if (!isResultKnown && isDefinedOutside(element, name) && mayShareResults()) {
         throw createInvalidState(
             "the target's completion condition reads the variable '%s', of which %s has not kept its own value. Set it locally there"
                 .formatted(name, element));
@@ -165,6 +167,9 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
               .formatted(element, name));
     }
     variables.removeLocal(name);
+    if (value != null) {
+      events.recordVariableRemoval(element, name);
+    }
   }
 
   /**
@@ -179,7 +184,7 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
             : Skips.hasResult(element) && !awaitsMappings();
     boolean hasDropped =
         sourceNode instanceof CallActivity call && !call.propagatesAllChildVariables();
-    boolean isOutside = isDefinedOutside(name);
+    boolean isOutside = isDefinedOutside(element, name);
     // The target's output mappings could set the variable, but the element has passed them.
     hasDropped |=
         !isOutside
@@ -199,7 +204,7 @@ record ResultMigration(Element element, FlowNode sourceNode, RepairBudget budget
             .formatted(name, element));
   }
 
-  private boolean isDefinedOutside(String name) {
+  static boolean isDefinedOutside(Element element, String name) {
     Element scope = element.getParent();
     while (!scope.isProcess() && !scope.getVariables().definesVariable(name)) {
       scope = scope.getParent();

@@ -24,6 +24,7 @@ import io.tierflow.engine.state.instance.ElementState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Passes on the tokens of skipped elements as their completion would. The caller ends them. */
 final class Skips {
@@ -31,6 +32,14 @@ final class Skips {
   private final RepairBudget budget;
   private final Set<Element> scopes = new HashSet<>();
   private final Set<Element> completedItems = new HashSet<>();
+
+  /**
+   * The elements whose completions their parents have. One request can skip a scope and its child.
+   */
+  private final Set<Element> recordedElements = new HashSet<>();
+
+  /** Of the model. Null until it is needed. */
+  private @Nullable Boolean hasHandlers;
 
   Skips(FlowContext execution, RepairBudget budget) {
     this.execution = execution;
@@ -58,12 +67,7 @@ final class Skips {
     if (node instanceof MultiInstanceBody body && element.getState() == ElementState.ACTIVE) {
       mergeOutputCollection(element, body);
     }
-    // Work that was skipped needs no compensation.
-    if (hasResult(element)) {
-      Compensations.recordCompletion(element);
-    } else {
-      Compensations.tryRecordNestedCompletions(element);
-    }
+    recordCompletions(element);
     if (node.getFlowScope() instanceof MultiInstanceBody) {
       completeItem(element);
     } else if (node instanceof ThrowEvent event && event.getLinkTarget() != null) {
@@ -71,6 +75,33 @@ final class Skips {
     } else {
       execution.getInterpreter().takeFlows(element, node.getOutgoing());
     }
+  }
+
+  /** Passes up what has completed within {@code skipped}. Skipped work needs no compensation. */
+  private void recordCompletions(Element skipped) throws Rejection {
+    List<Element> elements =
+        skipped.hasLiveChildren() && canRecordCompletions(skipped)
+            ? new ElementSearch(skipped).listLiveElements()
+            : List.of(skipped);
+    for (Element element : elements.reversed()) {
+      if (!recordedElements.add(element)) {
+        continue;
+      }
+      if (hasResult(element)) {
+        Compensations.recordCompletion(element);
+      } else {
+        Compensations.tryRecordNestedCompletions(element);
+      }
+    }
+  }
+
+  private boolean canRecordCompletions(Element element) {
+    if (hasHandlers == null) {
+      hasHandlers =
+          element.getDefinition().process().getElements().stream()
+              .anyMatch(node -> node instanceof Activity activity && activity.isForCompensation());
+    }
+    return hasHandlers || Compensations.recordsAllCompletions(element);
   }
 
   static boolean hasResult(Element element) {
@@ -108,11 +139,20 @@ final class Skips {
     }
   }
 
+  /** A variable that the item lacks can have the result of another item. */
+  private static boolean readsOuterVariable(Element item) {
+    MultiInstanceBody body = (MultiInstanceBody) item.getParent().getNode();
+    return body.getLoop().listResultNames().stream()
+        .anyMatch(name ->
+            !item.getVariables().definesVariable(name)
+                && ResultMigration.isDefinedOutside(item, name));
+  }
+
   private void completeItem(Element item) {
     Element body = item.getParent();
     try {
       // An earlier item may have met the completion condition.
-      if (item.isLive()) {
+      if (item.isLive() && (hasResult(item) || !readsOuterVariable(item))) {
         execution.getBehavior(body.getNode()).onChildCompleted(execution, body, item);
         completedItems.add(item);
       }

@@ -153,7 +153,11 @@ final class UnrecordedCompletions {
 
   /** Returns the nodes that a token can reach after it has left {@code start}. */
   private Set<FlowNode> getSuccessors(FlowNode start) {
-    return successorsByNode.computeIfAbsent(start, _ -> collectReachable(streamNextNodes(start)));
+    return successorsByNode.computeIfAbsent(start, UnrecordedCompletions::collectSuccessors);
+  }
+
+  static Set<FlowNode> collectSuccessors(FlowNode start) {
+    return collectReachable(streamNextNodes(start));
   }
 
   /**

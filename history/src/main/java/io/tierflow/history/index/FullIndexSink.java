@@ -1,8 +1,10 @@
 package io.tierflow.history.index;
 
 import static io.tierflow.history.store.Column.INSTANCE_KEY;
+import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 import static io.tierflow.history.store.Column.USED_BYTES;
+import static io.tierflow.history.store.Column.WRITER_EPOCH;
 
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Row;
@@ -17,6 +19,8 @@ import io.tierflow.protocol.event.ReadResponse;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Frees space in a full index. It reads ahead of the stored cursor, and only deletes the instances
@@ -39,10 +43,13 @@ public final class FullIndexSink implements EventSink {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(FullIndexSink.class);
+
   private final Database database;
   private final Session session;
   private final Tables tables;
   private final long maxBytes;
+  private long writerEpoch;
   private Cursor cursor = Cursor.getDefaultInstance();
 
   private FullIndexSink(Database database, long maxBytes) throws SQLException {
@@ -52,12 +59,61 @@ public final class FullIndexSink implements EventSink {
     this.maxBytes = maxBytes;
   }
 
-  /** Call it after an {@link IndexFullException}. The database must have no other writer. */
+  /** Opens an {@link IndexSink}, or this sink while the index is full. */
+  public static EventSink.Factory createFactory(Database database, RetentionLimits limits) {
+    return new EventSink.Factory() {
+      private boolean hasGap;
+
+      @Override
+      public EventSink openSink() throws IOException {
+        try {
+          return IndexSink.openSink(database, limits);
+        } catch (IndexFullException full) {
+          LOG.warn("{}. It resumes once enough have ended", full.getMessage());
+          if (!hasGap) {
+            return FullIndexSink.openSink(database, limits.maxBytes());
+          }
+          try (FullIndexSink sink = FullIndexSink.openSink(database, limits.maxBytes())) {
+            sink.deleteAllInstances();
+          }
+          hasGap = false;
+          return IndexSink.openSink(database, limits);
+        }
+      }
+
+      @Override
+      public void onFailure(IOException failure) {
+        hasGap |= failure instanceof GapException;
+      }
+    };
+  }
+
+  /** Searches are refused until the snapshots after the gap have replaced them. */
+  private void deleteAllInstances() throws IOException {
+    try {
+      IndexSink.lockDatabase(session, writerEpoch);
+      tables.deleteRows(Table.INSTANCE, Sql.TRUE, INSTANCE_KEY);
+      tables.getStatus().setNumber(IS_RESYNCHRONIZING, 1);
+      tables.flushChanges();
+      session.commitTransaction();
+    } catch (SQLException e) {
+      throw IndexSink.wrapFailure(e);
+    }
+  }
+
+  @Override
+  public boolean allowsAcknowledgement() {
+    return false;
+  }
+
+  /** Call it after an {@link IndexFullException}. It fails once another writer has begun. */
   public static FullIndexSink openSink(Database database, long maxBytes) throws IOException {
     try {
       FullIndexSink sink = new FullIndexSink(database, maxBytes);
       try {
         sink.cursor = StoredCursor.readCursor(sink.tables);
+        sink.writerEpoch = sink.tables.getStatus().getNumber(WRITER_EPOCH);
+        sink.session.commitTransaction();
         return sink;
       } catch (SQLException | RuntimeException e) {
         sink.close();
@@ -80,12 +136,16 @@ public final class FullIndexSink implements EventSink {
       throw new GapException();
     }
     try {
+      IndexSink.lockDatabase(session, writerEpoch);
       deleteInstances(
           responses.stream()
               .flatMap(response -> response.getEventsList().stream())
               .filter(event -> event.hasInstance() && Projection.hasEnded(event.getInstance()))
               .toList());
-      if (tables.getStatus().getNumber(USED_BYTES) <= maxBytes
+      long usedBytes = tables.getStatus().getNumber(USED_BYTES);
+      session.commitTransaction();
+      database.limitLog(session);
+      if (usedBytes <= maxBytes
           && responses.stream().anyMatch(response -> response.getResolved().getTimeMillis() > 0)) {
         throw new ResumableException();
       }
@@ -109,8 +169,6 @@ public final class FullIndexSink implements EventSink {
           Sql.formatSql("%s IN %s", INSTANCE_KEY, Sql.createList(keys)),
           INSTANCE_KEY);
     }
-    session.commitTransaction();
-    database.limitLog(session);
   }
 
   @Override

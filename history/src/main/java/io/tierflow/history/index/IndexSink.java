@@ -204,6 +204,10 @@ public final class IndexSink implements EventSink {
   }
 
   private void beginTransaction() throws SQLException {
+    lockDatabase(session, writerEpoch);
+  }
+
+  static void lockDatabase(Session session, long writerEpoch) throws SQLException {
     Sql lock =
         Sql.createSql(
             "UPDATE " + Table.STATUS + " SET writer_epoch = writer_epoch WHERE writer_epoch = ?",

@@ -169,7 +169,12 @@ final class Projection {
         case JOB -> applyJob(row, event);
         case INCIDENT -> applyIncident(row, event);
         case USER_TASK -> applyUserTask(row, event, instance);
-        case VARIABLE -> applyVariable(row, event.getVariable());
+        case VARIABLE -> {
+          applyVariable(row, event.getVariable());
+          if (event.getVariable().getIsRemoved()) {
+            rows.deleteRow(row);
+          }
+        }
         default -> applyOperation(row, event);
       }
     }

@@ -117,7 +117,7 @@ public final class EventConsumer {
     }
     sink.writeResponses(batch);
     cursor = advanceCursor(cursor, batch);
-    if (cursor != null && !cursor.equals(writtenCursor)) {
+    if (cursor != null && !cursor.equals(writtenCursor) && sink.allowsAcknowledgement()) {
       writtenCursor = cursor;
       source.sendAcknowledgement(
           AcknowledgeRequest.newBuilder().setConsumer(name).setCursor(cursor).build());

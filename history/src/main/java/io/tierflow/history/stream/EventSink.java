@@ -38,6 +38,11 @@ public interface EventSink extends AutoCloseable {
     return false;
   }
 
+  /** Returns false if the destination skips events that it will read again. */
+  default boolean allowsAcknowledgement() {
+    return true;
+  }
+
   @Override
   void close() throws IOException;
 

@@ -3,15 +3,20 @@ package io.tierflow.history.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.history.index.FullIndexSink;
+import io.tierflow.history.index.IndexFullException;
 import io.tierflow.history.index.IndexSink;
 import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
+import io.tierflow.history.stream.EventSink;
 import io.tierflow.history.testing.FakeCluster;
 import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Instance;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
@@ -24,6 +29,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an index keeps across gaps, restores and clock errors, in every database. */
 public abstract class IndexRecoveryContract extends IndexContract {
@@ -219,6 +225,72 @@ public abstract class IndexRecoveryContract extends IndexContract {
       assertThat(session.queryNumber(Sql.createSql(total), 0))
           .isEqualTo(session.queryNumber(Sql.createSql(ended), 0));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullExportResumesOnceInstancesHaveEndedOrAfterAGap(boolean hasGap) throws Exception {
+    EventSink.Factory sinks =
+        FullIndexSink.createFactory(database, new RetentionLimits(NO_LIMITS.duration(), 5000));
+    try (EventSink sink = sinks.openSink()) {
+      assertThatThrownBy(
+              () -> sink.writeResponses(List.of(createResponse(Instance.Action.STARTED, 1))))
+          .isInstanceOf(IndexFullException.class);
+    }
+    ReadResponse.Builder next = createResponse(Instance.Action.TERMINATED, 2).toBuilder();
+    if (hasGap) {
+      next.clearEvents().getGapBuilder().getCursorBuilder().setCheckpoint(2);
+      next.getResolvedBuilder().setSnapshotCheckpoint(2);
+    }
+
+    try (EventSink sink = sinks.openSink()) {
+      assertThat(sink.allowsAcknowledgement()).isFalse();
+      sinks.onFailure(catchIOException(() -> sink.writeResponses(List.of(next.build()))));
+    }
+    try (EventSink sink = sinks.openSink()) {
+      assertThat(sink.allowsAcknowledgement()).isTrue();
+      sink.writeResponses(List.of(next.build()));
+    }
+
+    assertThat(searchInstances("'state':'ACTIVE'", false).get("items")).isEmpty();
+  }
+
+  static ReadResponse createResponse(Instance.Action action, long checkpoint) {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    for (int key = 1; key <= 100; key++) {
+      response
+          .addEventsBuilder()
+          .setId("%d-%03d".formatted(checkpoint, key))
+          .setCheckpoint(checkpoint)
+          .setInstanceKey(key)
+          .setInstance(Instance.newBuilder().setAction(action));
+    }
+    response.getResolvedBuilder().setTimeMillis(1).getCursorBuilder().setCheckpoint(checkpoint);
+    return response.build();
+  }
+
+  @Test
+  void deletesARemovedVariable() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.runCheckpoints(4);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    int variableCount = listItems(Entity.VARIABLE).size();
+    Event.Builder removal =
+        cluster.getEvents().reversed().stream()
+            .filter(Event::hasVariable)
+            .findFirst()
+            .orElseThrow()
+            .toBuilder();
+    removal
+        .setId(removal.getId().substring(0, 4) + "f".repeat(28))
+        .getVariableBuilder()
+        .setIsRemoved(true);
+
+    try (IndexSink sink = IndexSink.openSink(database, NO_LIMITS)) {
+      sink.writeResponses(List.of(ReadResponse.newBuilder().addEvents(removal).build()));
+    }
+
+    assertThat(listItems(Entity.VARIABLE)).hasSize(variableCount - 1);
   }
 
   /** Version 0.4.0 stores only the checkpoint of a gap. */

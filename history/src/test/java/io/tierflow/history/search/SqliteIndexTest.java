@@ -268,20 +268,6 @@ class SqliteIndexTest extends IndexRecoveryContract {
     assertHasAllOpenItems(cluster);
   }
 
-  private static ReadResponse createResponse(Instance.Action action, long checkpoint) {
-    ReadResponse.Builder response = ReadResponse.newBuilder();
-    for (int key = 1; key <= 100; key++) {
-      response
-          .addEventsBuilder()
-          .setId("%d-%03d".formatted(checkpoint, key))
-          .setCheckpoint(checkpoint)
-          .setInstanceKey(key)
-          .setInstance(Instance.newBuilder().setAction(action));
-    }
-    response.getResolvedBuilder().setTimeMillis(1).getCursorBuilder().setCheckpoint(checkpoint);
-    return response.build();
-  }
-
   /** Without the interrupt, its 300 rows have too few instructions for a check of the timeout. */
   @Test
   void costlyPatternEndsAtTheTimeout() throws Exception {

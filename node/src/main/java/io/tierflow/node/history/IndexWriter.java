@@ -120,9 +120,6 @@ final class IndexWriter implements EventSource, IndexSearches.Writer, Runnable {
 
   @Override
   public void sendAcknowledgement(AcknowledgeRequest request) {
-    if (isFull) {
-      return;
-    }
     progress.recordCause(BACKLOG_ADVICE);
     if (source.isDiskNearlyFull() || System.nanoTime() - nextAcknowledgementNanos >= 0) {
       nextAcknowledgementNanos = System.nanoTime() + ACKNOWLEDGEMENT_INTERVAL.toNanos();
