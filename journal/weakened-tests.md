@@ -7,6 +7,9 @@
 | `BackupCutTest.logsCoverAWholeResize` | A load of 8 instead of 20, to shorten the rule removals | 20 again. It passes |
 | `SecurityTest`, the HAProxy example | A check every 60 s instead of the shipped 1 s, as a precaution | 1 s again. The wait for the nodes' readiness stays, because its absence was the test's fault |
 | `bench` and `chaos`, the workers' connection | The progress timeout plus one attempt's timeout | The longer of the two, which is the old limit at the defaults. Only a progress timeout below one attempt's timeout is extended, because a poll that has not timed out shows no lack of progress |
+| `ClusterClient`, while a backup test withholds results | Control calls repeated after 10 s instead of 10 to 300 ms, for speed | 10 to 300 ms again |
+| `OutageEquivalenceTest` | 100 and 25 models instead of 300 and 100 | 300 and 100 again. The first 100 and 25 run with each of three outages, and the others with one |
+| `PurgeBoundTest`, `SignalTest`, `SignalAfterTimerTest` | A waiting signal had to hold the watermark, and no other signal had to pass a long step with a call activity | The limit of 60 s and that assertion again, after [two](bugs/postponed-signal-stops-purge.md) [fixes](bugs/call-activity-delays-all-signals.md) |
 | The audit's wait for health | The background delays end if a degraded node is the only problem | Kept. They reach 30 ms, and a node above 25 ms is degraded by design, so the old check demanded a false report. Every other problem must still end under the delays |
 | `PartitionTimeInvariant` | After a start with wrong clocks, it skipped every batch that only refuses | Only those of a partition without slots, which has no time to continue and [follows the clocks](verified-downtime.md). A gateway uses that time only where it would otherwise use its own clock, which is as wrong |
 | `OutageOperator` | It also confirms disks beside a leader without a quorum, and overrides the refusal of a moved disk | Kept. The guarantees prescribe both. It overrides only that message, and only for a disk that has moved, so any other refusal fails the run |

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,6 +36,25 @@ class ManyWaitsTest extends EngineFixture {
             createExtensions(createMappings("input key=item")),
             createLoop(false, "", ""));
     client.deployResource(createProcess(PROCESS, connectItems(START, receive, END)));
+  }
+
+  /** The commands to one partition share a window, in the order of their creation. */
+  @Test
+  @ExpectedFailure(message = "time behind the burst")
+  void burstOfWaitsDelaysNoOtherInstance() {
+    String receive = "receive messageRef='scan'";
+    String mappings = Models.createExtensions(Models.createMappings("input key=string(item)"));
+    String each = createNode("receiveTask", receive, mappings, Models.createLoop(false, "", ""));
+    client.deployResource(Models.createProcess(PROCESS, connectItems(START, each)));
+    cluster.minDelayMillis = 200;
+    client.submitHeldRequest(
+        client.createInstanceRequest(PROCESS, "k", "{'items':" + formatRange(10_000) + "}"));
+    cluster.runFor(100);
+    long startMillis = cluster.nowMillis;
+
+    client.createInstance(PROCESS, "k", "{'items':['remote']}");
+
+    assertThat(cluster.nowMillis - startMillis).as("time behind the burst").isLessThan(2_000);
   }
 
   @Test

@@ -24,7 +24,6 @@ public final class ClusterClient {
   private static final Latency CLIENT_LATENCY = Latency.ofMicros(50, 500);
   private static final Latency RETRY_DELAY = Latency.ofMillis(10, 300);
   private static final long GRACE_MILLIS = 500;
-  private static final long WITHHELD_RETRY_NANOS = 10_000_000_000L;
 
   /** One call, which starts on the gateway's loop. */
   private interface Call<T> {
@@ -128,11 +127,7 @@ public final class ClusterClient {
         response -> {
           switch (response.getStatus()) {
             case OK, REFUSED, NOT_FOUND -> callback.accept(response);
-            // Each repeat of a deployment can add a version, and many make the simulation slow.
-            default ->
-                runLater(
-                    isWithholdingResults() ? WITHHELD_RETRY_NANOS : RETRY_DELAY.sampleNanos(random),
-                    () -> sendControlUntilAnswered(request, callback));
+            default -> retryLater(() -> sendControlUntilAnswered(request, callback));
           }
         });
   }
