@@ -1,6 +1,7 @@
 # A postponed thrown signal stopped the purge
 
-The renewal has since been [deleted](../instance-clock.md#rules), because the wait behind a throw event needs the messages that it let the purge remove.
+The renewal was [deleted](../instance-clock.md#rules) in 0.4.0, because the wait behind a throw event needs the messages that it let the purge remove, and three tests lost their limit of 60 s.
+From feature level 5 it is back, with those limits, for a thrower whose root process catches no message and calls no process (`SignalRenewals`). The thrower's logical time is now stored apart from the throw time.
 
 **Found by** an independent tester of histories, with [a script](scripts/history/postponed-signal-stops-purge.py).
 
@@ -23,7 +24,7 @@ The barrier keeps the latest copy's task. Otherwise it would release a copy belo
 
 **Clock steps, by reading.** The sender limits the renewed time to its own, so it exceeds the publication by at most the renewal's transit, whatever the clocks show. The dedup record outlasts the publication by 4 minutes of slot time.
 
-**Tests.** `SignalAfterTimerTest.postponedSignalDoesNotHoldThePurgeWatermark`, `SignalTest.renewedSignalIsPublishedOnceDespiteLostAcknowledgements`.
+**Tests.** `SignalAfterTimerTest.postponedSignalDoesNotHoldThePurgeWatermark`, `SignalTest.delayedSignalIsPublishedOnceDespiteLostAcknowledgements`.
 
 ## A signal that its own step holds
 
@@ -32,7 +33,7 @@ The barrier keeps the latest copy's task. Otherwise it would release a copy belo
 **Fix.** Once a held signal is 30 s old, each resend sends only its id, name and time as `held_signal`. The receiver answers with a renewal unless it has published the signal, and does nothing else, so the step stays invisible.
 After 85 s of such a step, the watermark lagged by 24 s instead of 84 (one run each).
 
-**Test.** `PurgeBoundTest.signalThatALongStepHoldsDoesNotHoldTheWatermark` and `signalThatIsHeldAfterItsPublicationIsNotPublishedAgain`.
+**Test.** `PurgeBoundTest.signalThatALongStepHoldsHoldsTheWatermarkOnlyWithoutRenewals` and `signalThatIsHeldAfterItsPublicationIsNotPublishedAgain`.
 
 ## A slow delivery (open)
 

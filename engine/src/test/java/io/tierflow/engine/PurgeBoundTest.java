@@ -178,8 +178,12 @@ class PurgeBoundTest extends EngineFixture {
     assertThat(getWatermarkLagMillis()).isLessThan(1_000);
   }
 
-  @Test
-  void signalThatALongStepHoldsHoldsTheWatermarkUntilItsAcknowledgement() {
+  /** Release 0.4.0 knows no renewal. */
+  @ParameterizedTest
+  @CsvSource({"5, 0, 59999", "4, 300000, 310000"})
+  void signalThatALongStepHoldsHoldsTheWatermarkOnlyWithoutRenewals(
+      int featureLevel, long minLagMillis, long maxLagMillis) {
+    cluster.featureLevel = featureLevel;
     deployListener();
     client.deployResource(
         createProcess(PROCESS, connectItems(START, FORK, THROW), connectItems("fork", STEPS)));
@@ -188,7 +192,7 @@ class PurgeBoundTest extends EngineFixture {
     runTasksSlowlyFor(300_000);
     assertThat(cluster.countRecords())
         .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
-    assertThat(getWatermarkLagMillis()).isGreaterThanOrEqualTo(300_000);
+    assertThat(getWatermarkLagMillis()).isBetween(minLagMillis, maxLagMillis);
 
     cluster.resumeTasks();
     cluster.runFor(1_000);

@@ -351,9 +351,8 @@ class SignalAfterTimerTest extends EngineFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void postponedSignalHoldsThePurgeWatermarkUntilItsAcknowledgement(boolean isRestarted) {
+  void postponedSignalDoesNotHoldThePurgeWatermark(boolean isRestarted) {
     long key = throwSignalDuringLongStep();
-    long throwMillis = cluster.nowMillis;
     runTasksSlowlyUntilAnswered(
         client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
     for (int round = 0; round < 60; round++) {
@@ -365,7 +364,7 @@ class SignalAfterTimerTest extends EngineFixture {
     }
     assertThat(cluster.countRecords())
         .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
-    assertThat(cluster.watermarkMillis).isEqualTo(throwMillis);
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
 
     runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.THROWN_SIGNAL));
     cluster.resumeTasks();

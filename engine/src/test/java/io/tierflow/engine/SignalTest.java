@@ -103,6 +103,7 @@ class SignalTest extends EngineFixture {
     long key = deployAndStart("", connectItems(START, THROW, END));
     cluster.runFor(300_000);
     assertThat(client.activateJobs("signalled")).isEmpty();
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
 
     cluster.blockedSlots.clear();
     cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));

@@ -95,6 +95,12 @@ public final class SlotCommandTimes {
     } else if (command.hasSignal()) {
       ThrownSignal.Builder signal = shifted.getSignalBuilder();
       signal.setThrowTimeMillis(shiftTime(signal.getThrowTimeMillis(), shiftMillis));
+    } else if (command.hasHeldSignal() || command.hasSignalRenewal()) {
+      ThrownSignal.Builder signal =
+          command.hasHeldSignal()
+              ? shifted.getHeldSignalBuilder()
+              : shifted.getSignalRenewalBuilder();
+      signal.setThrowTimeMillis(shiftTime(signal.getThrowTimeMillis(), shiftMillis));
     }
     return shifted.build();
   }

@@ -2,6 +2,7 @@ package io.tierflow.engine.outbox;
 
 import static io.tierflow.engine.outbox.OutboxRecords.NO_BOUND;
 import static io.tierflow.engine.outbox.OutboxRecords.getBoundMillis;
+import static io.tierflow.engine.outbox.OutboxRecords.getSlot;
 import static io.tierflow.engine.outbox.OutboxRecords.hasThrower;
 import static io.tierflow.engine.outbox.OutboxRecords.isSignalOpen;
 import static java.util.Objects.requireNonNull;
@@ -17,7 +18,6 @@ import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.protocol.Slots;
-import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
@@ -152,6 +152,19 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     ByteString key = createKey(transaction, id);
     transaction.put(key, record.toByteString());
     transaction.runAfterSuccess(() -> trackEntry(key, record));
+  }
+
+  /** Replaces an entry by one with a later purge bound. Its wait and its resends continue. */
+  public void renewEntry(Transaction transaction, long id, OutboxRecord record) {
+    ByteString key = createKey(transaction, id);
+    transaction.put(key, record.toByteString());
+    transaction.runAfterSuccess(() -> {
+      TrackedEntry entry = trackedEntries.get(key);
+      if (entry != null) {
+        entry.purgeBoundMillis = getBoundMillis(record);
+        isBoundStale = true;
+      }
+    });
   }
 
   public void removeEntry(Transaction transaction, long id) {
@@ -577,10 +590,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     long calendarMillis =
         SlotCommandTimes.shiftTime(slotTimeMillis, -host.getTimeOffsetMillis(slot));
     purgeBoundMillis = Math.min(purgeBoundMillis, calendarMillis);
-  }
-
-  private static int getSlot(ByteString key) {
-    return StorageKeys.getSlotOrNamespace(key);
   }
 
   private ByteString createKey(Transaction transaction, long id) {

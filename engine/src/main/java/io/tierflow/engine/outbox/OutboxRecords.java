@@ -1,8 +1,10 @@
 package io.tierflow.engine.outbox;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.state.message.Channel;
+import io.tierflow.protocol.StorageKeys;
 
 /** The properties of an entry that the {@link Outbox} acts on. */
 final class OutboxRecords {
@@ -21,5 +23,9 @@ final class OutboxRecords {
   static boolean isSignalOpen(OutboxRecord record) {
     SlotCommand command = record.getCommand();
     return command.hasOpen() && command.getSubscription().getName().equals(Channel.SIGNAL_NAME);
+  }
+
+  static int getSlot(ByteString key) {
+    return StorageKeys.getSlotOrNamespace(key);
   }
 }

@@ -22,14 +22,23 @@ public final class SignalSender {
   /**
    * Broadcasts a signal exactly once, and completes {@code thrower} when it is acknowledged. It
    * goes through the outbox even within one slot. The acknowledgement has no event time, so the
-   * entry holds the purge bound at the logical time from which the thrower's next waits count.
+   * entry holds the purge bound at the logical time from which the thrower's next waits count,
+   * unless there can be none: see {@link SignalRenewals}.
    */
   public void throwSignal(Element thrower, String name, ByteString variables) {
     long outboxId = execution.getTransaction().generateKey();
+    long tokenMillis = TokenTimes.getMillis(thrower);
+    boolean isRenewable =
+        thrower.getInstance().getRoot().getDefinition().process().getCaughtMessages().isEmpty()
+            && execution.getTransaction().getFeatureLevel() >= 5;
     sendSignal(
-        ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
+        ThrownSignal.newBuilder()
+            .setOutboxId(outboxId)
+            .setName(name)
+            .setThrower(thrower.getRef())
+            .setTokenMillis(isRenewable ? tokenMillis : 0),
         variables,
-        TokenTimes.getMillis(thrower));
+        isRenewable ? execution.getTimeMillis() : tokenMillis);
   }
 
   /**

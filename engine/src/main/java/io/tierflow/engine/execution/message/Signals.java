@@ -49,6 +49,7 @@ public final class Signals {
     } else {
       subscriptionBarrier.tryHoldInput(
           instance, new HeldInputs.Input(new UnsentSignal(signal.getOutboxId()), 0, retry));
+      new SignalRenewals(execution).requestRenewal(signal);
     }
   }
 
@@ -129,6 +130,14 @@ public final class Signals {
           new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
           signal.getSerializedSize(),
           task);
+      new SignalRenewals(execution).offerRenewal(signal);
+    }
+  }
+
+  /** The signal may have been sent and published before its instance became unsettled. */
+  public void answerHeldSignal(ThrownSignal signal) {
+    if (!isPublished(signal) && !mayBePurged(signal)) {
+      new SignalRenewals(execution).offerRenewal(signal);
     }
   }
 
@@ -173,7 +182,8 @@ public final class Signals {
     if (thrower != null && thrower.isLive()) {
       InstanceClock clock = thrower.getInstance().getClock();
       int eventIndex = thrower.getNode().getIndex();
-      long eventMillis = entry.getPurgeBoundMillis();
+      long eventMillis =
+          signal.getTokenMillis() == 0 ? entry.getPurgeBoundMillis() : signal.getTokenMillis();
       long delayMillis = 0;
       if (clock.isAtRepetitionLimit(thrower, eventIndex)) {
         // As with timers, an endless cycle must advance the clock.
