@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads of a store and of its snapshots, which combine write buffers with table files. */
 abstract class LayeredReader implements KeyValueReader {
+  /** A probe costs a further seek for each range that has records. */
+  private static final int MIN_PROBED_RANGE_COUNT = 32;
+
   interface Query<T> {
     /**
      * Copies from {@code buffers}, newest first, and returns the read that completes the result.
@@ -44,8 +47,13 @@ abstract class LayeredReader implements KeyValueReader {
           ranges.forEach(range -> scans.add(new RangeScan(buffers, range, maxCount, maxBytes)));
           return (db, handle, options) -> {
             List<List<KeyValue>> results = new ArrayList<>(scans.size());
-            for (RangeScan scan : scans) {
-              results.add(scan.mergeTables(db, handle, options));
+            try (TableProbe probe =
+                scans.size() < MIN_PROBED_RANGE_COUNT
+                    ? null
+                    : new TableProbe(db, handle, options)) {
+              for (RangeScan scan : scans) {
+                results.add(scan.mergeTables(db, handle, options, probe));
+              }
             }
             return results;
           };

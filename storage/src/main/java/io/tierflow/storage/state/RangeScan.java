@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -44,9 +45,15 @@ final class RangeScan {
     }
   }
 
-  List<KeyValue> mergeTables(RocksDB db, ColumnFamilyHandle handle, ReadOptions options)
+  List<KeyValue> mergeTables(
+      RocksDB db, ColumnFamilyHandle handle, ReadOptions options, @Nullable TableProbe probe)
       throws RocksDBException {
     if (isEmpty()) {
+      return records;
+    }
+    if (probe != null && probe.isEmpty(start, end)) {
+      resetCounts();
+      addBufferedRecords(start, end);
       return records;
     }
     // The upper bound stops the iterator from skipping tombstones beyond the range.

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,49 @@ class BufferedStoreTest {
     assertThat(store.scan(List.of(ALL_KEYS), Integer.MAX_VALUE, Integer.MAX_VALUE).getFirst())
         .isNotEmpty()
         .isEqualTo(model.getRecords());
+  }
+
+  /** So many ranges share a {@link TableProbe}. */
+  @Test
+  void scanOfManyRangesMatchesSortedMap() {
+    Random random = new Random(1);
+    SimulatedKeyValueStore model = new SimulatedKeyValueStore();
+    for (int step = 0; step < 300; step++) {
+      List<MutationBatch> batches = List.of(createRandomBatch(random));
+      store.write(batches);
+      model.write(batches);
+      if (step % 25 == 0) {
+        store.flush();
+      }
+      List<ByteString> keys = new ArrayList<>();
+      Stream.generate(() -> createRandomKey(random)).limit(128).forEach(keys::add);
+      if (step % 4 > 0) {
+        keys.sort(ByteString.unsignedLexicographicalComparator());
+      }
+      List<KeyRange> ranges = new ArrayList<>();
+      for (int index = 0; index < keys.size(); index += 2) {
+        ranges.add(new KeyRange(keys.get(index), keys.get(index + 1)));
+      }
+      assertThat(store.scan(ranges, 3, 1_000)).isEqualTo(model.scan(ranges, 3, 1_000));
+    }
+  }
+
+  @Test
+  void scanOfManyRangesFindsARecordBehindManyTombstones() {
+    MutationBatch.Builder puts = MutationBatch.newBuilder();
+    MutationBatch.Builder deletions = MutationBatch.newBuilder();
+    for (int index = 0; index < 500; index++) {
+      puts.addMutations(createPut(ByteString.copyFromUtf8("b" + index), FIRST_KEY));
+      deletions.addMutations(createDeletion(ByteString.copyFromUtf8("b" + index)));
+    }
+    for (MutationBatch.Builder batch :
+        List.of(puts.addMutations(createPut(LAST_KEY, FIRST_KEY)), deletions)) {
+      store.write(List.of(batch.build()));
+      store.flush();
+    }
+
+    assertThat(store.scan(Collections.nCopies(64, ALL_KEYS), 3, 1_000))
+        .containsOnly(List.of(new KeyValue(LAST_KEY, FIRST_KEY)));
   }
 
   @Test
