@@ -170,6 +170,28 @@ class ExecutionListenerTest extends EngineFixture {
     assertThat(client.awaitResult(key)).containsEntry(name, expected);
   }
 
+  @Test
+  void loopDoesNotCollectTheVariablesOfItsCalledProcessesEndListener() {
+    client.deployResource(
+        Models.createProcess(
+            "child",
+            createExtensions(createExecutionListeners("end last")),
+            connectItems(START, createTask("work"))));
+    String call =
+        createNode(
+            "callActivity",
+            "call",
+            createExtensions(
+                "<zeebe:calledElement processId='child' propagateAllChildVariables='false'/>"),
+            Models.createLoop(false, "outputCollection='results' outputElement='=status'", ""));
+    long key = deployAndStart("{'items':[1]}", connectItems(START, call));
+
+    client.completeJob("work", "{'status':2}");
+    client.completeJob("last", "{'status':3}");
+
+    assertThat(client.awaitResult(key)).containsEntry("results", "[2]");
+  }
+
   private static String createCaller(String mapping) {
     String extensions =
         createExtensions(

@@ -82,14 +82,12 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
     if (!names.isEmpty()) {
       // An unchanged copy is no result, and must not hide a newer value of the caller.
       List<PassedDigest> passedDigests = element.getDetails().getPassedDigestsList();
+      List<JsonVariable> result =
+          child.getVariables().selectVisible(names).loadAll(VariableSelection.MAX_PASSED_BYTES);
       element
           .getVariables()
           .setLocal(
-              child
-                  .getVariables()
-                  .selectVisible(names)
-                  .loadAll(VariableSelection.MAX_PASSED_BYTES)
-                  .stream()
+              ListenerVariables.revertEndListeners(element, result).stream()
                   .filter(variable -> !passedDigests.contains(createDigest(variable)))
                   .toList());
     }
