@@ -15,4 +15,5 @@
 | `OutageOperator` | It also confirms disks beside a leader without a quorum, and overrides the refusal of a moved disk | Kept. The guarantees prescribe both. It overrides only that message, and only for a disk that has moved, so any other refusal fails the run |
 | `RecoveryCommandTest`, a confirmed copy whose only witness is down | The expected failure was deleted | `OperatorErrorTest.confirmationOfARestoredDiskLosesNoWrite` expects the loss itself |
 | `SurvivorTimeTest.jumpOfTheClockSourceAddsNoTime` | A second replica beside the only voter | `jumpOfTheOnlyVotersClockSourceAddsNoTime` has the original case as an expected failure |
-| The script for a lost voter beside a demoted replica | Five nodes instead of three | `RecoveryCommandTest.demotedReplicaRestoresTheQuorum` has the three nodes as an expected failure |
+| The script for a lost voter beside a demoted replica | Five nodes instead of three | `RecoveryCommandTest.demotedReplicaRestoresTheQuorum` has the three nodes as an expected failure. The same wait now serves the faults that cut one link: a run failed there, because two delays on the relayed path added 54 ms |
+| The published audit | Three runs at 300 messages/s and 5 races/s or less, with the faults split | One run at the defaults, 500 and 15, with all faults that its cluster permits |

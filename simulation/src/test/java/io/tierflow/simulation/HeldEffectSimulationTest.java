@@ -7,6 +7,7 @@ import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.FeatureLevels;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
@@ -87,18 +88,8 @@ class HeldEffectSimulationTest {
   @Test
   void publicationWaitsForTheWaitThatItsDeliveryOpens() {
     Scenario scenario = new Scenario(1, 3, 2);
-    scenario.submitOperation(Commands.deployModels(List.of("forking"), "").toBuilder());
+    String leftKey = createInstanceOppositeToRightKey(scenario, "forking");
     int rightSlot = Slots.getSlotOfCorrelationKey("right");
-    // The delivery stays within the instance's partition, and the open leaves it.
-    String leftKey =
-        Stream.iterate("left", key -> key + "+")
-            .filter(key -> Slots.getSlotOfCorrelationKey(key) / HALF != rightSlot / HALF)
-            .findFirst()
-            .orElseThrow();
-    createInOtherPartition(
-        scenario,
-        Commands.createInstance("forking", Commands.createVariables("").put("leftKey", leftKey)),
-        "right");
     scenario.network.addFilter((_, _, envelope) ->
         envelope.getSlotCommands().getCommandsList().stream()
                 .anyMatch(command -> command.getSlot() == rightSlot)
@@ -113,6 +104,30 @@ class HeldEffectSimulationTest {
         gateway, Commands.publishMessage("event", leftKey, 0, Commands.createVariables("")));
 
     assertThat(scenario.callGateway(gateway, correlation).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void listOmitsAUserTaskUntilItsWaitIsRegistered() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    String leftKey = createInstanceOppositeToRightKey(scenario, "task-with-wait");
+    Machine gateway = scenario.cluster.getMachine(0);
+    int instanceSlot = (Slots.getSlotOfCorrelationKey("right") + HALF) % Slots.COUNT;
+    Request.Builder list = Request.newBuilder();
+    list.getListUserTasksBuilder().setLimit(1).setStartKey(Keys.createKey(instanceSlot, 0));
+    SimulatedNetwork.Filter loss = scenario.dropMessages(Envelope::hasSlotCommands);
+
+    List<CallResult> publication =
+        scenario.startCall(
+            gateway, Commands.publishMessage("event", leftKey, 0, Commands.createVariables("")));
+    scenario.runForMillis(500);
+
+    CallResult held = scenario.callGateway(gateway, list);
+    assertThat(held.outcome()).isEqualTo(Outcome.OK);
+    assertThat(held.response().getPage().getUserTasksList()).isEmpty();
+    scenario.network.removeFilter(loss);
+    scenario.waitForResult(publication);
+    assertThat(scenario.callGateway(gateway, list).response().getPage().getUserTasksList())
+        .hasSize(1);
   }
 
   /**
@@ -306,6 +321,25 @@ class HeldEffectSimulationTest {
     scenario.network.removeFilter(delay);
 
     assertThat(isConsumedByAWait(scenario, "key")).as("consumed after a delayed answer").isTrue();
+  }
+
+  /**
+   * Returns the instance's leftKey, whose deliveries stay within its partition. Its wait for the
+   * key "right" leaves it.
+   */
+  private static String createInstanceOppositeToRightKey(Scenario scenario, String processId) {
+    scenario.submitOperation(Commands.deployModels(List.of(processId), "").toBuilder());
+    int rightSlot = Slots.getSlotOfCorrelationKey("right");
+    String leftKey =
+        Stream.iterate("left", key -> key + "+")
+            .filter(key -> Slots.getSlotOfCorrelationKey(key) / HALF != rightSlot / HALF)
+            .findFirst()
+            .orElseThrow();
+    createInOtherPartition(
+        scenario,
+        Commands.createInstance(processId, Commands.createVariables("").put("leftKey", leftKey)),
+        "right");
+    return leftKey;
   }
 
   /** Returns the key of an instance in the partition that does not own {@code correlationKey}. */

@@ -197,8 +197,8 @@ public final class FaultInjector {
     cluster.startNode(otherId);
     Predicate<ClusterStatus> isSettledExceptForCut =
         status -> status.omitLinkProblem(victimId, otherId).isSettled();
-    changePartitionCount(waitUntil(isSettledExceptForCut));
-    waitUntil(isSettledExceptForCut);
+    changePartitionCount(waitUnderBackgroundDelays(isSettledExceptForCut));
+    waitUnderBackgroundDelays(isSettledExceptForCut);
     if (!recorder.awaitProgress(CUT_PROGRESS_TIMEOUT)
         || !recorder.awaitDeployment(CUT_PROGRESS_TIMEOUT)) {
       faultLog.addRecoveryFailure(
@@ -353,16 +353,21 @@ public final class FaultInjector {
     cluster.startNodes();
   }
 
-  /** The background delays end last, because they can keep a node degraded for good. */
   private ClusterStatus waitUntilHealthy() throws IOException, InterruptedException {
+    return waitUnderBackgroundDelays(ClusterStatus::isHealthy);
+  }
+
+  /** The background delays end last, because they can keep a node degraded for good. */
+  private ClusterStatus waitUnderBackgroundDelays(Predicate<ClusterStatus> condition)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
     ClusterStatus status =
-        waitUntil(candidate -> candidate.omitDegradedNodes().isHealthy(), deadlineNanos);
-    if (status.isHealthy()) {
+        waitUntil(candidate -> condition.test(candidate.omitDegradedNodes()), deadlineNanos);
+    if (condition.test(status)) {
       return status;
     }
-    cluster.getLinks().healLinks();
-    return waitUntil(ClusterStatus::isHealthy, deadlineNanos);
+    cluster.getLinks().endDelays();
+    return waitUntil(condition, deadlineNanos);
   }
 
   private ClusterStatus waitUntil(Predicate<ClusterStatus> condition)

@@ -68,6 +68,11 @@ final class LinkProxy implements AutoCloseable {
         : delayMillisByLink.getOrDefault(link, 0L);
   }
 
+  /** Keeps the cuts. */
+  void endDelays() {
+    delayMillisByLink.values().removeIf(delayMillis -> delayMillis != CUT);
+  }
+
   void healLinks() {
     isolatedIds.clear();
     delayMillisByLink.clear();
