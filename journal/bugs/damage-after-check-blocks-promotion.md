@@ -8,6 +8,7 @@
 
 **Fix.** Once the primary counts as stopped, and the control leader's own read finds one of the point's files invalid, the standby reloads its newest intact backup. The usual scan then advances to the record before that file.
 Deployments cannot go back, so later ones stay. Instances of the earlier point could need a definition that a later reclamation has removed, so with such a reclamation the promotion still waits for a copy of the file.
+Random damage then showed that the only backup can be one that no archive continues, which now counts. With no backup at all, no consistent state exists anywhere: `failoverEndsAfterADamageAndTheDeletionOfAllBackups` is expected to fail, and the random test skips the end of such a promotion.
 
 **Cost.** That promotion takes as long as a restore.
 

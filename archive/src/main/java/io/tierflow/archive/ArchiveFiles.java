@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
@@ -89,6 +90,32 @@ public final class ArchiveFiles extends DataFiles {
           store.getLocation(markerName),
           "is damaged, or of another store. All nodes must share the location");
     }
+  }
+
+  /**
+   * Replaces a lost or damaged marker of a store that has the records {@code sequence - 1} and
+   * {@code sequence}, and returns the new id. An empty mount point can have taken one record, but
+   * not the next, which needed the marker again. Returns nothing if no marker is replaced.
+   */
+  public OptionalLong replaceInvalidMarker(long storeId, long sequence, long salt)
+      throws IOException {
+    try {
+      requireMarker(storeId);
+      return OptionalLong.empty();
+    } catch (InvalidBackupException invalid) {
+      if (!hasLastRecords(sequence)) {
+        return OptionalLong.empty();
+      }
+    }
+    store.putObject(markerName, encodeMarker(salt));
+    // The marker may have gone to an empty mount point, so the records enclose its read.
+    boolean hadRecords = hasLastRecords(sequence);
+    long newId = readStoreId();
+    return hadRecords && hasLastRecords(sequence) ? OptionalLong.of(newId) : OptionalLong.empty();
+  }
+
+  private boolean hasLastRecords(long sequence) throws IOException {
+    return findValidRecord(sequence - 1) != null && findValidRecord(sequence) != null;
   }
 
   private long readStoreId() throws IOException {

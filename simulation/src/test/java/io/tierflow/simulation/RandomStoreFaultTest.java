@@ -6,6 +6,7 @@ import static io.tierflow.simulation.BackupCutTest.writeValue;
 import com.google.protobuf.Empty;
 import io.tierflow.archive.BackupFiles;
 import io.tierflow.archive.BackupId;
+import io.tierflow.archive.BackupRepository;
 import io.tierflow.archive.RestorePoint;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.protocol.schema.BackupSchedule;
@@ -296,6 +297,9 @@ class RandomStoreFaultTest {
       healStore(primaryStore);
       primaryStore.failCalls(_ -> isCutOff);
       runUntilFinish(Duration.ofSeconds(200));
+      if (!archive.backups.hasBegunFinish() && hasLostAllPoints()) {
+        return;
+      }
       if (!archive.backups.hasBegunFinish()) {
         Violation.require(
             hasLeftStore || (isCutOff && damagedName.contains("/records/")),
@@ -305,6 +309,11 @@ class RandomStoreFaultTest {
         archive.backups.getCluster().runFor(Duration.ofSeconds(1));
         archive.startPromotion(Standby.Promotion.PRIMARY_STOPPED);
       }
+      runUntilFinish(Duration.ofSeconds(200));
+      Violation.require(
+          archive.backups.hasBegunFinish(),
+          "a promotion ends",
+          () -> steps + " " + ArchiveTest.describeOperations(archive.backups));
       Restore restore = archive.waitForPromotion();
       long promotionNanos = scenario.scheduler.getNowNanos();
       healStores();
@@ -318,6 +327,13 @@ class RandomStoreFaultTest {
               >= valueByAcknowledgementMillis.floorEntry(keptMillis).getValue(),
           "a promotion loses no more than it says",
           () -> steps + " " + restore);
+    }
+
+    /** Only some of the standby's partitions have passed a log object, and no backup is left. */
+    private boolean hasLostAllPoints() {
+      return damagesExistingObject
+          && damagedName.endsWith("-log")
+          && archive.callStore(BackupRepository::listBackups).isEmpty();
     }
 
     private void startWriter(int value) {

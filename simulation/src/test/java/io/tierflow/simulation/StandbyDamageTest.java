@@ -176,6 +176,44 @@ class StandbyDamageTest {
   }
 
   @Test
+  void failoverGoesBackToABackupThatNoArchiveContinues() {
+    damageCheckedValue(2);
+    archive.setSchedule(BackupSchedule.newBuilder());
+    archive.backUpPrimary(BackupScenario.SETTINGS.toBuilder().setKeepCount(1).build());
+    archive.stopPrimary();
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  /** The store has no point, and the standby's partitions are at different ones. */
+  @Test
+  @ExpectedFailure(message = "a promotion ends")
+  void failoverEndsAfterADamageAndTheDeletionOfAllBackups() {
+    damageCheckedValue(2);
+    archive.stopPrimary();
+    standbyStore.getContents().keySet().removeIf(name -> name.startsWith("manifests/"));
+
+    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plannedSwitchEndsAfterADamageOfTheMarker(boolean isLost) {
+    if (isLost) {
+      standbyStore.getContents().keySet().removeIf(name -> name.endsWith("/marker"));
+    } else {
+      archive.damageObject(name -> name.endsWith("/marker"));
+    }
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+
+    archive.promoteStandby(Standby.Promotion.PLANNED);
+
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
   void failoverEndsOnceTheOperatorDeletesAnUnreadableObject() {
     writeUnreadableValue(2, "-log");
     archive.stopPrimary();
@@ -342,6 +380,15 @@ class StandbyDamageTest {
     archive.waitForPoint();
     Set<String> names = Set.copyOf(standbyStore.getContents().keySet());
     standbyStore.failCalls(name -> name.contains(namePart) && names.contains(name));
+  }
+
+  private void damageCheckedValue(int value) {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, value, value);
+    archive.waitForPoint();
+    scenario.runForMillis(1_000);
+    archive.damageObject(ArchiveTest.LOG_OBJECTS);
+    standbyStore.failCalls(_ -> false);
   }
 
   /** Leaves the standby cut off from the store. */

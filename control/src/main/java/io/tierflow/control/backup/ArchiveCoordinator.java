@@ -308,6 +308,28 @@ final class ArchiveCoordinator {
             applyBaseCheck(check);
           }
         },
+        _ -> repairMarker(client));
+  }
+
+  /** Without its marker the archive stands still, and so do a lease and a promotion. */
+  private void repairMarker(ArchiveClient client) {
+    long clusterId = state.getHeader().getClusterId();
+    ArchiveState chain = getBackups().getArchive();
+    long salt = chain.getStoreId() == 0 ? 0 : context.random().nextLong() | 1;
+    client.callOnce(
+        repository ->
+            repository
+                .getArchive(clusterId)
+                .replaceInvalidMarker(chain.getStoreId(), chain.getSequence(), salt),
+        storeId -> {
+          isCheckingBase = false;
+          if (storeId.isPresent()) {
+            LOG.warn("The marker of the log archive was missing or damaged, and is replaced");
+            requireNonNull(run).close();
+            editChain().setStoreId(storeId.getAsLong()).clearCutCheckpoint();
+            startRun();
+          }
+        },
         _ -> isCheckingBase = false);
   }
 

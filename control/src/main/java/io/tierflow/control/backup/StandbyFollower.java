@@ -77,7 +77,8 @@ final class StandbyFollower {
       ArchiveScan scan, boolean hasSearched, BaseSearch search, long newestCheckpoint) {}
 
   /**
-   * @param base the newest backup that may be intact, if this read has searched and found one
+   * @param base the newest backup that may be intact, if this read has searched and found one. One
+   *     that no archive continues counts only without any other, and leads past nothing
    * @param readFailure why the store did not serve a newer backup, or the empty string
    */
   private record BaseSearch(@Nullable BackupManifest base, String readFailure) {}
@@ -254,6 +255,7 @@ final class StandbyFollower {
       List<BackupId> ids,
       Map<String, ArchiveClient.Action> failedReads) {
     String readFailure = "";
+    BackupManifest unchained = null;
     for (BackupId id : ids) {
       try {
         failedReads.getOrDefault(id.toString(), _ -> {}).run(repository);
@@ -261,13 +263,14 @@ final class StandbyFollower {
         if (manifest.getArchiveSequence() != 0) {
           return new BaseSearch(manifest, readFailure);
         }
+        unchained = unchained == null ? manifest : unchained;
       } catch (IOException failure) {
         if (!(failure instanceof InvalidBackupException)) {
           readFailure = ArchiveClient.describeFailure(failure);
         }
       }
     }
-    return new BaseSearch(null, readFailure);
+    return new BaseSearch(unchained, readFailure);
   }
 
   private boolean leadsPast(BackupManifest base, long unloadableSequence) {
@@ -361,7 +364,7 @@ final class StandbyFollower {
   private void rewindIfDamaged(BackupManifest base, long stuckSequence) {
     Restore restore = getRestore();
     List<ArchiveClient.Action> reads = new ArrayList<>();
-    if (stuckSequence <= restore.getFirstSequence()) {
+    if (stuckSequence <= Math.max(1, restore.getFirstSequence())) {
       reads.add(repository -> {
         BackupFiles files = repository.getBackup(restore.getBackupId());
         verifyObjects(files, files.readManifest());
