@@ -13,8 +13,10 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.HistoryOperation;
 import io.tierflow.protocol.schema.HistorySettings;
+import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -255,6 +257,26 @@ class PollAnswerSimulationTest {
     assertThat(scenario.waitForResult(first.answers)).isEqualTo(Answer.REFUSED);
 
     assertThat(pollUntilAnswered(leader).jobs()).as("jobs after the refusal").hasSize(3);
+  }
+
+  /** The leader cannot tell a lost push from a delivered one whose confirmation is lost. */
+  @Test
+  @ExpectedFailure(message = "answer beside the lost push")
+  void pollIsNotToldThatNoJobExistsWhileItsPushWaitsAtACutLink() {
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(1);
+    boolean[] isCut = {false};
+    scenario.network.addFilter((from, to, envelope) -> {
+      isCut[0] |= envelope.getResponses().getJobEventsList().stream().anyMatch(JobEvent::hasLeased);
+      boolean isOfGateway = from == gateway.getNodeId() || to == gateway.getNodeId();
+      return isCut[0] && isOfGateway ? Filter.DROP : Filter.PASS;
+    });
+    assertThat(pollJobs(gateway, NO_WAIT)).isEqualTo(Answer.REFUSED);
+    scenario.runForMillis(6_000);
+
+    assertThat(pollJobs(scenario.getLeader(1), NO_WAIT))
+        .as("answer beside the lost push")
+        .isNotEqualTo(Answer.NO_JOBS);
   }
 
   @Test
