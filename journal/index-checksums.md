@@ -16,5 +16,5 @@ of the last writer that maintained them. After any other, the column is renamed 
 
 ## Limits
 
-- A pass over 25 million rows takes over four days. Until then an altered row is never returned, but a filter or a count can miss it. The small tables of totals and definitions take seconds.
+- A row of an instance takes 14 µs of CPU with its entries, in a cached file of 500,000. So a pass over 25 million takes at least 5 hours, where 64 rows a write took over four days. Until then an altered row is never returned, but a filter or a count can miss it. The small tables of totals and definitions take seconds.
 - A row of 0.4.0 has no checksum until it changes.

@@ -9,7 +9,8 @@
 | Option | Outcome |
 | --- | --- |
 | Keep up to 16 KiB of a step's events in its instance, until that is settled | Built in 302ab78a9, and undone: [`completeUntil` passed those events](complete-until-precedes-held-events.md) |
-| The same, and hold `completeUntil` at the oldest held event | Not built. Left to try |
+| The same, and hold `completeUntil` at the oldest held event | Not built. The oldest held event must survive a failover, so each step with a remote wait would write and delete a marker. Left to try |
+| The same, with the purge watermark as that bound | Not built. It lags by about 10 s, and a long timer step or a signal holds it for minutes, so `completeUntil` would too |
 | Mark the pages, and let each consumer wait | Not built. Changes the public stream, and every consumer needs a buffer |
 | Hold any amount, in records of their own | Not built. The release of a multi-instance's events would itself take many transactions, during which the instance must stay unsettled |
 
