@@ -28,3 +28,18 @@ A lost notice or a timeout therefore costs a point, and never its order. Only th
 ## Cost
 
 Each heartbeat grows by 20 bytes, and each cut sends one notice per node. A run of commands reads one volatile field. Each partition pauses once per cut, for about one commit of the control group.
+
+Three nodes and one client shared three cores. The client made 300 creations a second over REST for 30 s, with a point each second. The builds alternated, before rule 5:
+
+| Build | p50, ms | p99, ms | Longest, ms |
+| --- | --- | --- | --- |
+| Without the pause | 4.5, 9.3, 6.0 | 21, 38, 39 | 124, 184, 102 |
+| With it | 5.8, 5.6, 5.2 | 26, 40, 28 | 72, 103, 136 |
+
+The difference is below that machine's noise. Each run wrote 39 records, and no cut was replaced. It is not measured at full load, where a control commit takes longer.
+If the control leader fails between a notice and its cut, all partitions pause for the whole timeout, once.
+
+## Evidence
+
+With one node's link delayed by 0.2 s, a client's sequential creations were out of order at 63 checkpoints of a one-minute run before the change. A run of 24 s after it had three such checkpoints, 5 s apart like the routine raises, which are no points.
+Without the confirmation, or without the record of a partition's last run, `OrderedCutTest` restores a later write without the earlier one.
