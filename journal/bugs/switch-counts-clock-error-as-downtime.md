@@ -14,4 +14,4 @@ Counting from the promotion's start instead was rejected: the primary can seal l
 
 **Limits.** An error that is smaller than the wait for the seal, plus 1 s, still counts. A failover has no seal, and [no such bound](../verified-downtime.md#what-no-system-can-fix).
 
-**Test.** `UnmeasuredDowntimeTest.sealedSwitchFromAPrimaryWithWrongClocksKeepsDurations`, and the rule removal `sealed-time`.
+**Test.** `UnmeasuredDowntimeTest.sealedSwitchFromAPrimaryWithWrongClocksKeepsDurations`. Since no step back counts as downtime, that passes without this rule too, so `sealedSwitchFromAPrimaryThatSawNoStepKeepsDurations` detects the rule removal `sealed-time`.

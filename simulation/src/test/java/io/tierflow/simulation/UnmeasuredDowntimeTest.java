@@ -123,6 +123,21 @@ class UnmeasuredDowntimeTest extends TimeTestBase {
         Duration.ofSeconds(70));
   }
 
+  /** The outage hides the step, so no offset tells the standby of the error. */
+  @Test
+  void sealedSwitchFromAPrimaryThatSawNoStepKeepsDurations() {
+    Duration error = Duration.ofSeconds(80);
+    startCluster(FeatureLevels.SUPPORTED);
+    scenario.cluster.tolerateClockError(error);
+    archive.stopPrimary();
+    machines.forEach(machine -> machine.getClock().setSkewMillis(-error.toMillis()));
+    rebootMachines(error.toMillis());
+
+    verifyDurationsAcross(
+        () -> assertThat(switchToStandby().getStandby().getIsSealed()).isTrue(),
+        Duration.ofSeconds(70));
+  }
+
   @Test
   void noNewFieldIsStoredAtLevel4() {
     startCluster(FeatureLevels.SUPPORTED.toBuilder().setMax(4).build());
