@@ -7,7 +7,7 @@
 **Cause.** dmn-scala compares the ranks as text, splits the list at every comma and ranks only strings and numbers. Our test compared with that library, so it agreed.
 
 **Fix.** `OutputPriorities` ranks the values, and the library gets the sorted rules without output values. Parsing the list as FEEL was rejected: deployed tables with unquoted words work today, and would silently lose their order.
-An unlisted value came first in the library, and now comes last. A list with a range or a function fails the table when its order matters.
+An unlisted value came first in the library, and now comes last. A list with a range or a function failed the table, until [that proved a regression](range-fails-priority-table.md).
 
 **Cost.** A second pass over the matching rules, for these two policies only.
 

@@ -94,6 +94,13 @@ final class LogicCheck {
       report.addWarning(
           owner, "camunda:inputVariable has no effect; write '?' for the input value");
     }
+    if (Set.of("PRIORITY", "OUTPUT ORDER").contains(table.getAttribute("hitPolicy"))) {
+      table.getChildren("output").stream()
+          .flatMap(output -> output.getChildren("outputValues").stream())
+          .flatMap(values -> values.getChildren("text").stream())
+          .map(text -> new OutputPriorities(text.dom().getTextContent()))
+          .forEach(priorities -> variableNames.addAll(priorities.listVariableNames()));
+    }
     int index = 0;
     for (XmlElement rule : table.getChildren("rule")) {
       index++;

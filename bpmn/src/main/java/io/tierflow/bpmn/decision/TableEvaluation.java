@@ -172,16 +172,13 @@ final class TableEvaluation {
     for (ParsedOutput output : asJava(table.outputs())) {
       columns.add(new OutputPriorities(output.value().getOrElse(() -> "")));
     }
-    if (!columns.stream().allMatch(OutputPriorities::hasOnlyLiterals)) {
-      return new Left<>(
-          new Failure("only strings, numbers and booleans as output values give a priority"));
-    }
     List<RankedMatch> ranked = new ArrayList<>();
     int offset = 0;
     for (Match match : matches) {
       int[] ranks = new int[Math.min(columns.size(), match.rule().outputEntries().size())];
       List<Val> values = outputValues.subList(offset, offset + ranks.length);
-      Arrays.setAll(ranks, column -> columns.get(column).getRank(values.get(column)));
+      Arrays.setAll(
+          ranks, column -> columns.get(column).getRank(values.get(column), session, context));
       ranked.add(new RankedMatch(match, values, ranks));
       offset += ranks.length;
     }

@@ -71,11 +71,20 @@ class OutputPriorityTest {
   }
 
   @Test
-  void outputValuesThatAreNoLiteralsFailTheTable() throws Exception {
-    List<String> outputs = List.of(createOutput("a", List.of("[5..9]", "<5")));
+  void rangeOfAllowedValuesLeavesTheOrderToOtherColumnsAndRules() throws Exception {
+    String grade = createOutput("a", List.of("\"A\"", "\"B\""));
+    String score = createOutput("b", List.of("[0..100]"));
+    List<String> low = List.of("\"B\"", "1");
+    List<String> high = List.of("\"A\"", "70");
+    List<String> laterHigh = List.of("\"A\"", "5");
 
-    assertThat(evaluateTable("PRIORITY", outputs, List.of(List.of("1"), List.of("7"))))
-        .contains("only strings, numbers and booleans");
+    assertThat(evaluateTable("OUTPUT ORDER", List.of(grade, score), List.of(low, high, laterHigh)))
+        .isEqualTo(
+            evaluateTable("RULE ORDER", List.of(grade, score), List.of(high, laterHigh, low)));
+    assertThat(
+            evaluateTable(
+                "PRIORITY", List.of(score, grade), List.of(low.reversed(), high.reversed())))
+        .isEqualTo(evaluateTable("FIRST", List.of(score, grade), List.of(high.reversed())));
   }
 
   @ParameterizedTest
@@ -87,13 +96,28 @@ class OutputPriorityTest {
           1,2,3                 | "3"     | "1"
           "1.5","2.5"           | 2.5     | 1.5
           "CORP\\Admins","Users" | "Users" | "CORP\\Admins"
+          [5..9], <5             | 1       | 7
+          ]5..9[, (0..5], 20     | 20      | 5
+          [5..9], "none"         | "none"  | 7
+          [5..9]                 | "none"  | 7
+          >limit, <=limit        | 1       | 7
+          - 1, 2                 | 2       | -1
+          HIGH, LOW              | LOW     | HIGH
+          HIGH, LOW              | "LOW"   | "HIGH"
+          Decline, Accept        | null    | "Accept"
+          N/A, A+, 100%          | "A+"    | "N/A"
+          date(2020,2,2), "none" | "none"  | date("2020-02-02")
+          date(2020,2,2), 1, >1  | 2       | 1
           """)
   void outputIsRankedByItsText(String outputValues, String lowOutput, String highOutput)
       throws Exception {
     List<String> outputs = List.of(createOutput("a", List.of(outputValues)));
 
-    assertThat(evaluateTable("PRIORITY", outputs, List.of(List.of(lowOutput), List.of(highOutput))))
-        .isEqualTo(evaluateTable("FIRST", outputs, List.of(List.of(highOutput))));
+    String expected = evaluateTable("FIRST", outputs, List.of(List.of(highOutput)));
+    List<List<String>> rules = List.of(List.of(lowOutput), List.of(highOutput));
+
+    assertThat(evaluateTable("PRIORITY", outputs, rules)).isEqualTo(expected);
+    assertThat(evaluateTable("PRIORITY", outputs, rules.reversed())).isEqualTo(expected);
   }
 
   private static int getRank(List<String> outputValues, String value) {
@@ -133,7 +157,7 @@ class OutputPriorityTest {
         Decisions.compileDocument(createDocument(createDecision("d", table)))
             .decisionsById()
             .get("d")
-            .traceEvaluation(Decisions.createLookup("{}"), 0);
+            .traceEvaluation(Decisions.createLookup("{\"HIGH\": 3, \"LOW\": 8, \"limit\": 5}"), 0);
     return result.failure() == null
         ? new String(result.outputJson(), UTF_8)
         : result.failure().message();
