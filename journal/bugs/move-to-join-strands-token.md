@@ -8,4 +8,6 @@
 
 **Fix.** It is refused while another token waits at the join or can reach it. Forcing a join still works together with the termination of those tokens.
 
+A second reader found two remaining paths, which are now refused too: moves of all branches to the join fired it once for each, and start instructions were not checked.
+
 **Test.** `ModificationTest.parallelJoinIsActivatedOnlyWithoutOtherTokensForIt`.

@@ -148,9 +148,13 @@ final class Activations {
       Element scope = join.getParent();
       if (!(node instanceof ParallelGateway)
           || node.getIncoming().size() < 2
-          || restartedNodes.contains(node)
-          || !checkedJoins.add(new ScopeId(scope, node))) {
+          || restartedNodes.contains(node)) {
         continue;
+      }
+      if (!checkedJoins.add(new ScopeId(scope, node))) {
+        throw createInvalidState(
+            "%s would fire once for each token that is put on it. Skip the elements before it, or move one token and terminate the others"
+                .formatted(node));
       }
       Stream<FlowNode> positions =
           scope.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream()

@@ -70,6 +70,7 @@ public final class ModificationRun {
       activations.activateElement(
           Activation.newBuilder().setElementId(elementId).build(), process, _ -> true);
     }
+    activations.checkJoins(Set.of());
     activations.openScopeWaits();
   }
 
