@@ -41,7 +41,7 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
   private volatile long generation;
 
   private volatile long activeBytes;
-  private long activeDeletionCount;
+  private DeletedKeySample activeDeletions = new DeletedKeySample();
   private boolean closed;
 
   BufferedStore(RocksStore tables, FlushScheduler scheduler) {
@@ -71,10 +71,21 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
     long count;
     List<DeletedRanges.Sample> ranges;
     synchronized (this) {
-      count = activeDeletionCount;
+      count = activeDeletions.getDeletionCount();
       ranges = buffers.getFirst().deletedRanges.sampleRanges();
     }
     return new Deletions(count, tables.estimateBytes(ranges));
+  }
+
+  /**
+   * Returns the size of the large records that the active buffer deletes. It reads some of them.
+   */
+  long estimateBufferedLargeDeletions() {
+    DeletedKeySample deletions;
+    synchronized (this) {
+      deletions = activeDeletions.copySample();
+    }
+    return deletions.estimateLargeRecordBytes(tables);
   }
 
   @Override
@@ -109,7 +120,9 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
       for (MutationBatch batch : batches) {
         for (Mutation mutation : batch.getMutationsList()) {
           mutations.add(mutation);
-          activeDeletionCount += mutation.hasValue() ? 0 : 1;
+          if (!mutation.hasValue()) {
+            activeDeletions.addKey(mutation.getKey());
+          }
         }
       }
       changeBuffers(() -> active.applyMutations(mutations));
@@ -188,8 +201,9 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
     changeBuffers(() -> buffers.addFirst(scheduler.createBuffer()));
     generation++;
     activeBytes = 0;
-    activeDeletionCount = 0;
-    scheduler.scheduleIngestion(frozen, tables, () -> removeBuffer(frozen));
+    DeletedKeySample deletions = activeDeletions;
+    activeDeletions = new DeletedKeySample();
+    scheduler.scheduleIngestion(frozen, deletions, tables, () -> removeBuffer(frozen));
   }
 
   /** Waits for the calls in progress, and durably deletes the data. */

@@ -115,7 +115,8 @@ final class FlushScheduler implements AutoCloseable {
   }
 
   /** {@code onIngested} must make {@code buffer} unreachable for readers. */
-  void scheduleIngestion(WriteBuffer buffer, RocksStore tables, Runnable onIngested) {
+  void scheduleIngestion(
+      WriteBuffer buffer, DeletedKeySample deletions, RocksStore tables, Runnable onIngested) {
     long sizeBytes = buffer.getSizeBytes();
     frozenBytes.addAndGet(sizeBytes);
     activeBytes.addAndGet(-sizeBytes);
@@ -125,7 +126,7 @@ final class FlushScheduler implements AutoCloseable {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
             requireNoFailure();
           }
-          tables.ingestBuffer(buffer);
+          tables.ingestBuffer(buffer, deletions);
           onIngested.run();
           buffer.releaseMemory();
           return frozenBytes.addAndGet(-sizeBytes);

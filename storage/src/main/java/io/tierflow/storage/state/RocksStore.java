@@ -64,6 +64,7 @@ final class RocksStore implements RocksReader {
   private final DirectTables directTables;
 
   private final AtomicLong rangeDeletedBytes = new AtomicLong();
+  private final AtomicLong largeDeletedBytes = new AtomicLong();
   private final ReadOptions cachingOptions = new ReadOptions();
   private final ReadOptions nonCachingOptions = new ReadOptions().setFillCache(false);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -102,11 +103,12 @@ final class RocksStore implements RocksReader {
    * that. If they are damaged, this counts as a failed read, and drops this buffer and all later
    * ones.
    */
-  void ingestBuffer(WriteBuffer buffer) {
+  void ingestBuffer(WriteBuffer buffer, DeletedKeySample deletions) {
     if (hasDroppedBuffer) {
       return;
     }
     long deletedBytes = estimateBytes(buffer.deletedRanges.sampleRanges());
+    long largeBytes = deletions.estimateLargeRecordBytes(this);
     synchronized (ingestionLock) {
       hasDroppedBuffer =
           !callIfIntact(
@@ -123,6 +125,7 @@ final class RocksStore implements RocksReader {
               true);
     }
     rangeDeletedBytes.addAndGet(deletedBytes);
+    largeDeletedBytes.addAndGet(largeBytes);
     refreshLayout();
   }
 
@@ -266,8 +269,14 @@ final class RocksStore implements RocksReader {
     return rangeDeletedBytes.get();
   }
 
-  void clearRangeDeletedBytes() {
+  /** Like {@link #getRangeDeletedBytes}, for the large records that were deleted one by one. */
+  long getLargeDeletedBytes() {
+    return largeDeletedBytes.get();
+  }
+
+  void clearDeletedBytes() {
     rangeDeletedBytes.set(0);
+    largeDeletedBytes.set(0);
   }
 
   long estimateBytes(List<DeletedRanges.Sample> ranges) {

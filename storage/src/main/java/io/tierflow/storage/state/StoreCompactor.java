@@ -24,6 +24,8 @@ final class StoreCompactor {
   /** A flush and a compaction cost more than they gain for fewer deleted bytes. */
   private static final long MIN_DELETED_BYTES = 1 << 20;
 
+  private static final long NOT_SAMPLED = -1;
+
   final RocksStore tables;
   private final BufferedStore store;
   private final long maxFileBytes;
@@ -34,6 +36,8 @@ final class StoreCompactor {
   private long nextGarbageCheckNanos = System.nanoTime();
   private long retryNanos = System.nanoTime();
   private long nextFullCompactionNanos = System.nanoTime();
+  private long previousDeletionCount;
+  private long bufferedLargeBytes = NOT_SAMPLED;
   private boolean reclaimDue;
   private boolean reclaiming;
   private boolean damageSeen;
@@ -67,7 +71,9 @@ final class StoreCompactor {
     TableLayout layout = tables.getLayout();
     BufferedStore.Deletions buffered = store.estimateBufferedDeletions();
     long deletedBytes =
-        layout.estimateDeletedBytes(buffered.count())
+        Math.max(
+                layout.estimateDeletedBytes(buffered.count()),
+                estimateLargeDeletions(buffered.count()))
             + buffered.rangeBytes()
             + tables.getRangeDeletedBytes();
     reclaimDue =
@@ -77,6 +83,17 @@ final class StoreCompactor {
     if (reclaimDue && buffered.count() > 0) {
       store.startFlush();
     }
+  }
+
+  /** A busy store's buffer is soon flushed, so only an idle one is sampled here, and only once. */
+  private long estimateLargeDeletions(long bufferedCount) {
+    if (bufferedCount != previousDeletionCount) {
+      previousDeletionCount = bufferedCount;
+      bufferedLargeBytes = NOT_SAMPLED;
+    } else if (bufferedLargeBytes == NOT_SAMPLED) {
+      bufferedLargeBytes = store.estimateBufferedLargeDeletions();
+    }
+    return tables.getLargeDeletedBytes() + Math.max(0, bufferedLargeBytes);
   }
 
   /** Whether a full compaction could start once the store's running merges have ended. */
@@ -144,7 +161,7 @@ final class StoreCompactor {
       if (succeeded
           && !compaction.conditional()
           && compaction.outputLevel() == SortedRun.LAST_LEVEL) {
-        tables.clearRangeDeletedBytes();
+        tables.clearDeletedBytes();
       }
       if (!succeeded) {
         previousPassIncomplete = true;

@@ -98,9 +98,8 @@ class StoreCompactorTest {
     assertThat(tables.getRangeDeletedBytes()).isEqualTo(rangeDeletedBytes);
   }
 
-  /** The estimate of the deleted bytes gives each deleted record the mean size of all records. */
+  /** The counts of the tables would give each deleted record the mean size of all records. */
   @Test
-  @ExpectedFailure(message = "the compaction after the deletions")
   void deletionOfLargeRecordsAmongManySmallOnesStartsACompaction() {
     putRecords(store, range(0, 100), 0, 100_000);
     putRecords(store, range(100, 1000), 0, 20);
@@ -115,10 +114,20 @@ class StoreCompactorTest {
         .isNotNull();
   }
 
-  /** Each merge out of level 0 is followed by a rewrite of all that the pass has moved before. */
+  /** A merge out of level 0 must not be followed by a rewrite of all that was moved before. */
+  @Test
+  void passReadsEachRecordAtMostTenTimes() {
+    assertPassReadsAtMost(10);
+  }
+
+  /** Each step merges only two runs. */
   @Test
   @ExpectedFailure(message = "the bytes that the pass reads")
   void passReadsEachRecordAtMostOncePerLevel() {
+    assertPassReadsAtMost(SortedRun.LAST_LEVEL + 1);
+  }
+
+  private void assertPassReadsAtMost(int maxReadCount) {
     for (int firstId = 0; firstId < 4000; firstId += 100) {
       putRecords(store, range(firstId, firstId + 100), 0, VALUE_BYTES);
       store.flush();
@@ -138,7 +147,7 @@ class StoreCompactorTest {
     assertThat(tables.getLayout().runs()).hasSize(1);
     assertThat(readBytes)
         .as("the bytes that the pass reads")
-        .isLessThanOrEqualTo(storeBytes * (SortedRun.LAST_LEVEL + 1));
+        .isLessThanOrEqualTo(storeBytes * maxReadCount);
   }
 
   private void flushFiles(int fileCount) {

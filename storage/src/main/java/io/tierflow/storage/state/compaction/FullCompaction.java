@@ -27,6 +27,7 @@ public final class FullCompaction {
   private @Nullable ByteString cursor;
 
   private @Nullable TableFile lastSplitFile;
+  private boolean isCascading;
   private boolean finished;
   private boolean skippedFiles;
   private boolean conditionalMergeDue;
@@ -66,7 +67,7 @@ public final class FullCompaction {
       return new Compaction(
           layout.getFiles(), LAST_LEVEL, maxFileBytes, budget.maxBytes() / 2, true);
     }
-    boolean isFirstMergeDue = !started || (pendingLevelZeroCount > 0 && sourceLevel > 1);
+    boolean isFirstMergeDue = !started || (sourceLevel > 1 && isLevelZeroNext());
     if (!started) {
       started = true;
       pendingLevelZeroCount = countRuns(layout, 0);
@@ -82,7 +83,8 @@ public final class FullCompaction {
           return step;
         }
       }
-      isFirstMergeDue = pendingLevelZeroCount > 0;
+      isCascading = isCascadeDue(layout);
+      isFirstMergeDue = isLevelZeroNext();
       if (!isFirstMergeDue) {
         if (targetLevel == LAST_LEVEL) {
           return null;
@@ -92,18 +94,38 @@ public final class FullCompaction {
     }
   }
 
+  private boolean isLevelZeroNext() {
+    return pendingLevelZeroCount > 0 && !isCascading;
+  }
+
+  /**
+   * Whether the target has two thirds of the size of the next older run, which is not the oldest.
+   * Merging them frees a level. Otherwise each later file of level 0 would rewrite one growing run.
+   */
+  private boolean isCascadeDue(TableLayout layout) {
+    int olderLevel = findOlderLevel(layout, targetLevel);
+    // If files were skipped, the pass must return to level 0 from level 1, which ends its attempts.
+    return olderLevel < LAST_LEVEL
+        && layout.getLevel(sourceLevel).files().isEmpty()
+        && 3 * layout.getLevel(targetLevel).getSizeBytes()
+            >= 2 * layout.getLevel(olderLevel).getSizeBytes();
+  }
+
+  private static int findOlderLevel(TableLayout layout, int level) {
+    return layout.runs().stream()
+        .mapToInt(SortedRun::level)
+        .filter(other -> other > level)
+        .min()
+        .orElse(LAST_LEVEL);
+  }
+
   private static int countRuns(TableLayout layout, int maxLevel) {
     return (int) layout.runs().stream().filter(run -> run.level() <= maxLevel).count();
   }
 
   private void beginLevel(TableLayout layout, int level) {
     sourceLevel = level;
-    targetLevel =
-        layout.runs().stream()
-            .mapToInt(SortedRun::level)
-            .filter(other -> other > level)
-            .min()
-            .orElse(LAST_LEVEL);
+    targetLevel = findOlderLevel(layout, level);
     cursor = null;
     lastSplitFile = null;
   }
