@@ -93,6 +93,17 @@ Those runs show no harm, and no more: their step was steep enough for the old ru
 but the slowest partition served about a quarter of its demand, so its backlog was dropped. From the eighth second on, the longest refusal of a second was 0.1 to 0.6 s.
 A gateway cannot do better while it queues every slowdown for 3 s: those calls must be served late or refused late.
 
+## A backlog of up to 10 s
+
+An independent reader of the argument above noted that it holds only for a large loss. At a quarter of the demand, as the slowest partition had, every queued call could be served in 9 s, so its late refusal was a choice.
+The limit is now 10 s instead of 6. That is the clients' default timeout, and with `max-slowdown` it keeps new calls out for less than the audit's 15 s.
+`OverloadTest.aLastingLossOfCapacityIsRefusedOnArrival` passes, and the same at a tenth of the capacity is the new expected failure. **Cost:** in that range, an accepted call waits for up to 10 s, and all new calls are refused meanwhile. It was not run on real processes.
+
+A longer grace period after a handover would pass the other expected failure. It was not built: a failover is when capacity falls, and 8 s of grace would triple that backlog.
+
+With steps of 2 to 50 ms at seven times the capacity, under 2% of the accepted calls are creations once the overload is detected (`SlowStepOverloadTest`), so I could not reproduce a tester's equal shares there.
+Before the detection, both kinds are queued alike, for up to 4.2 s. Calls that are held behind long steps of existing instances are never counted, which `LongStartTest` expects to fail.
+
 ## Clients that wait for their answers
 
 The established rate lags behind a rising one, so for about 2 s any first demand counts as new. `BackupCommandsTest` then had one of at most 16 concurrent calls refused by a cold node, on a busy machine.

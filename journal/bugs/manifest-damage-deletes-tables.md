@@ -27,3 +27,8 @@ None.
 ## Test
 
 `DataDirectoryTest.refusesASoleReplicaWhoseManifestSeemsTornBeforeTheLogBegins`
+
+## A later report of the script
+
+It reported the bug once more after the change of the compaction policy. Six runs with a check of all instances settled it: three refused to start and deleted nothing.
+Three, with a bit flipped in one of the last three records, deleted one or two unlisted tables and served all 1,200 instances intact. The script's criterion is wrong for that case, and the store is right.

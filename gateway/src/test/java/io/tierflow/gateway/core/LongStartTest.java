@@ -7,6 +7,7 @@ import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +145,22 @@ class LongStartTest extends OfferedLoadTestBase {
     }
 
     assertThat(endlessStartCount).as("negated count of the executed starts").isEqualTo(-500);
+  }
+
+  /** The leader's notice reports only the steps of new instances, so nothing counts these. */
+  @Test
+  @ExpectedFailure(message = "outcomes of the surge")
+  void surgeOfMessagesBehindLongStepsOfExistingInstancesIsRefused() {
+    isRunningSteps = false;
+    for (int step = 0; step < 4_000; step++) {
+      submitStarts(1, true);
+      fixture.runMillis(5);
+    }
+    fixture.runMillis(11_000);
+
+    assertThat(startCounts)
+        .as("outcomes of the surge")
+        .containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
   }
 
   @Test

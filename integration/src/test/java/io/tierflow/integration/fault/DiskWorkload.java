@@ -52,7 +52,7 @@ final class DiskWorkload {
         });
   }
 
-  private static String createPayload(int id) {
+  static String createPayload(int id) {
     byte[] bytes = new byte[PAYLOAD_BYTES / 4 * 3];
     new Random(id).nextBytes(bytes);
     return Base64.getEncoder().encodeToString(bytes);

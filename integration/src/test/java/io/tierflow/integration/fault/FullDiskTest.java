@@ -8,6 +8,7 @@ import io.camunda.client.CamundaClient;
 import io.camunda.client.api.command.ClientStatusException;
 import io.tierflow.integration.support.TestCluster;
 import io.tierflow.integration.support.TestCluster.CommandResult;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,6 +88,32 @@ class FullDiskTest {
             return tryCreateInstance(client);
           });
       DiskWorkload.completeJobs(client, keptCount + 1);
+    }
+  }
+
+  /** The failed write of the log or of a table ends the node, and only a supervisor restarts it. */
+  @Test
+  @ExpectedFailure(message = "the node's process")
+  void nodeOutlastsAnotherProgramThatFillsItsDisk() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS);
+        CamundaClient client = cluster.openClient(0)) {
+      DiskWorkload.deployProcess(client);
+      long instanceKey = DiskWorkload.createInstance(client, 0);
+      ProcessHandle node = cluster.cluster.getNode(0).findProcess().orElseThrow();
+      assertThat(runProgram("cp", "/dev/zero", directory.resolve("filler").toString())).isFalse();
+
+      try {
+        for (int id = 1; id < 200; id++) {
+          client
+              .newSetVariablesCommand(instanceKey)
+              .variable("payload", DiskWorkload.createPayload(id))
+              .execute();
+        }
+      } catch (ClientStatusException e) {
+        // A node that refuses the call or delays it is correct too.
+      }
+
+      assertThat(node.onExit()).as("the node's process").failsWithin(Duration.ofSeconds(5));
     }
   }
 
