@@ -133,7 +133,7 @@ final class OverloadDetector {
   }
 
   /**
-   * Counts the final responses of one batch, of which there is at least one.
+   * Counts the final responses of one batch. A {@code count} of 0 ends a window without one.
    *
    * @param backlogCount the calls beyond the credit
    * @param hasRecentFailover another gateway's clients may have moved here, so demand of up to

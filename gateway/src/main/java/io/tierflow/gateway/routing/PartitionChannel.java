@@ -88,7 +88,7 @@ public final class PartitionChannel {
       return true;
     }
     gate.recordArrival();
-    if (!calls.startLimits.admitCall(call)) {
+    if (!calls.startLimits.admitCall(call, calls.getCredit())) {
       return false;
     }
     boolean hasTime = estimateWaitNanos() <= call.deadlineNanos - call.submittedNanos;

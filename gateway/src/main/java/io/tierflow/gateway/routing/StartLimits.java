@@ -1,35 +1,30 @@
 package io.tierflow.gateway.routing;
 
+import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.RequestOrBuilder;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.SequencedSet;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits one partition's calls that start instances with long first steps. Such a call is held and
  * returns its credit, although the leader still has its work to do. Each process or message name
- * with such calls therefore has a credit of its own, and its excess waits here, where it delays no
- * other call. See journal/held-calls-and-credit.md.
+ * with such calls therefore has an overload detector of its own, and during its overload half of
+ * the credit. No call waits here, because only the leader can tell a cheap one from a costly one.
+ * See journal/held-calls-and-credit.md.
  */
 final class StartLimits {
   /** What a request names to start an instance. */
   private record Trigger(boolean isMessage, long definitionKey, String name) {}
 
-  /** The state of one trigger. It exists while one of its calls is held or waits. */
+  /** The state of one trigger. It exists while one of its calls is held, or it is overloaded. */
   static final class Limit {
-    private final Trigger trigger;
-
     /** The calls in flight that use this limit, oldest first. */
     private final SequencedSet<Call> counted = new LinkedHashSet<>();
 
-    private final NavigableSet<Call> waiting = new TreeSet<>(Call.SEND_ORDER);
     private int heldCount;
 
     /** The partition's own detector would refuse the calls of other triggers too. */
@@ -41,9 +36,8 @@ final class StartLimits {
      */
     private long maxAgeNanos;
 
-    private Limit(Trigger trigger, OverloadDetector overload) {
+    private Limit(OverloadDetector overload) {
       this.overload = overload;
-      this.trigger = trigger;
     }
 
     private int countCalls(long nowNanos) {
@@ -56,48 +50,25 @@ final class StartLimits {
 
   private final Map<Trigger, Limit> limits = new LinkedHashMap<>();
   private final CoreContext context;
-  private final Consumer<Call> onReleased;
-  private int waitingCount;
 
-  /** {@code onReleased} must queue a call that has waited here. */
-  StartLimits(CoreContext context, Consumer<Call> onReleased) {
+  StartLimits(CoreContext context) {
     this.context = context;
-    this.onReleased = onReleased;
   }
 
-  int getWaitingCount() {
-    return waitingCount;
-  }
-
-  /** Counts an arrival. Returns false if {@code call} would wait in an overload of its trigger. */
-  boolean admitCall(Call call) {
+  /** Counts an arrival. Returns false if its trigger is overloaded and has half of the credit. */
+  boolean admitCall(Call call, int credit) {
     Limit limit = findLimit(call);
     if (limit == null) {
       return true;
     }
+    long nowNanos = call.submittedNanos;
+    // Calls that share the leader's time are all answered late.
+    recordAnswers(limit, 0, nowNanos);
     limit.overload.recordArrivals(1);
-    if (limit.waiting.isEmpty() || !limit.overload.isOverloaded(call.submittedNanos)) {
+    if (!limit.overload.isOverloaded(nowNanos) || limit.countCalls(nowNanos) < credit / 2) {
       return true;
     }
-    limit.overload.extendOverload(call.submittedNanos);
-    return false;
-  }
-
-  /** {@link OverloadDetector#isDroppingBacklog} for the trigger of {@code call}. */
-  boolean isDroppingBacklog(Call call, long nowNanos) {
-    Limit limit = findLimit(call);
-    return limit != null && limit.overload.isDroppingBacklog(nowNanos);
-  }
-
-  /** Returns false, and keeps {@code call}, if its trigger has {@code maxCount} calls in flight. */
-  boolean tryPassCall(Call call, int maxCount, long nowNanos) {
-    Limit limit = findLimit(call);
-    if (limit == null || limit.countCalls(nowNanos) < maxCount) {
-      return true;
-    }
-    call.startLimit = limit;
-    limit.waiting.add(call);
-    waitingCount++;
+    limit.overload.extendOverload(nowNanos);
     return false;
   }
 
@@ -113,14 +84,14 @@ final class StartLimits {
     Trigger trigger = findTrigger(call.getRequest());
     if (trigger != null && !call.isRunningSteps) {
       call.isRunningSteps = true;
-      call.startLimit = limits.computeIfAbsent(trigger, this::createLimit);
+      call.startLimit = limits.computeIfAbsent(trigger, _ -> createLimit());
       call.startLimit.heldCount++;
     }
   }
 
-  private Limit createLimit(Trigger trigger) {
+  private Limit createLimit() {
     return new Limit(
-        trigger, new OverloadDetector(context.settings.maxSlowdownMillis(), context.getNanos()));
+        new OverloadDetector(context.settings.maxSlowdownMillis(), context.getNanos()));
   }
 
   /** Call before {@link #endAttempt}. */
@@ -128,12 +99,18 @@ final class StartLimits {
     Limit limit = call.startLimit;
     if (limit != null) {
       limit.maxAgeNanos = call.isRunningSteps ? 2 * (nowNanos - call.sentNanos) : limit.maxAgeNanos;
-      limit.overload.recordAnswers(
-          1, limit.waiting.size(), context.hasRecentFailover(nowNanos), nowNanos);
+      recordAnswers(limit, 1, nowNanos);
     }
   }
 
-  /** Releases two waiting calls. The second lets the concurrency grow with the credit. */
+  private void recordAnswers(Limit limit, int count, long nowNanos) {
+    limit.overload.recordAnswers(
+        count,
+        Math.max(0, limit.heldCount - CreditGrants.MIN_CREDIT),
+        context.hasRecentFailover(nowNanos),
+        nowNanos);
+  }
+
   void endAttempt(Call call) {
     Limit limit = call.startLimit;
     if (limit != null) {
@@ -141,42 +118,14 @@ final class StartLimits {
       limit.counted.remove(call);
       limit.heldCount -= call.isRunningSteps ? 1 : 0;
       call.isRunningSteps = false;
-      releaseCalls(limit, 2);
     }
   }
 
-  /** Returns whether {@code call}, which is not in flight, was waiting here. */
-  boolean removeWaitingCall(Call call) {
-    Limit limit = call.startLimit;
-    if (limit == null) {
-      return false;
-    }
-    call.startLimit = null;
-    limit.waiting.remove(call);
-    waitingCount--;
-    releaseCalls(limit, 0);
-    return true;
-  }
-
-  /** Call periodically, because a call also stops counting by its age. */
-  void releaseCalls(int maxCount, long nowNanos) {
-    if (waitingCount > 0) {
-      for (Limit limit : List.copyOf(limits.values())) {
-        releaseCalls(limit, maxCount - limit.countCalls(nowNanos));
-      }
-    }
-  }
-
-  private void releaseCalls(Limit limit, int maxCount) {
-    for (int count = 0; count < maxCount && !limit.waiting.isEmpty(); count++) {
-      Call call = limit.waiting.removeFirst();
-      call.startLimit = null;
-      waitingCount--;
-      onReleased.accept(call);
-    }
-    if (limit.heldCount == 0 && limit.waiting.isEmpty()) {
-      limits.remove(limit.trigger, limit);
-    }
+  /** Call periodically. */
+  void removeIdleLimits(long nowNanos) {
+    limits
+        .values()
+        .removeIf(limit -> limit.heldCount == 0 && !limit.overload.isOverloaded(nowNanos));
   }
 
   private @Nullable Limit findLimit(Call call) {

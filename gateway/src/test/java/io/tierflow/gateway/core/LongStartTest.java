@@ -8,6 +8,8 @@ import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Calls that the leader holds while it runs the first steps of their instances, 100 a second. */
 class LongStartTest extends OfferedLoadTestBase {
   private static final long START_NANOS = 10_000_000;
+
+  /** A creation in this slot has short steps, although its process is the same. */
+  private static final int CHEAP_SLOT = 2_000;
 
   private final Map<Outcome, Integer> startCounts = new TreeMap<>();
   private long maxStartMillis;
@@ -32,7 +37,8 @@ class LongStartTest extends OfferedLoadTestBase {
   void holdLongStarts() {
     fixture.cluster.responder =
         request ->
-            request.getCreateInstance().getProcessId().equals("long")
+            (request.getCreateInstance().getProcessId().equals("long")
+                        && request.getSlot() != CHEAP_SLOT)
                     || request.getPublishMessage().getName().equals("long")
                 ? FakeCluster.createResponse(Response.Status.HELD).setIsRunningSteps(isRunningSteps)
                 : Response.newBuilder();
@@ -107,6 +113,42 @@ class LongStartTest extends OfferedLoadTestBase {
     fixture.runMillis(100);
 
     assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 1));
+  }
+
+  @Test
+  void importerThatAwaitsItsAnswersDelaysNoCheapCreationOfItsProcess() {
+    Request.Builder creation = Request.newBuilder();
+    creation.getCreateInstanceBuilder().setProcessId("long");
+    for (int slot = 1; slot <= 300; slot++) {
+      repeatCall(creation.setSlot(slot).build());
+    }
+    List<Outcome> cheapOutcomes = new ArrayList<>();
+    fixture.runMillis(500);
+
+    for (int count = 1; count <= 500; count++) {
+      core.submitRequest(
+          creation.setSlot(CHEAP_SLOT).build(),
+          10_000,
+          null,
+          result -> cheapOutcomes.add(result.outcome()));
+      fixture.runMillis(20);
+      assertThat(cheapOutcomes).hasSize(count).containsOnly(Outcome.OK);
+    }
+
+    assertThat(startCounts).containsOnlyKeys(Outcome.OK);
+  }
+
+  private void repeatCall(Request request) {
+    core.submitRequest(
+        request,
+        60_000,
+        null,
+        result -> {
+          startCounts.merge(result.outcome(), 1, Integer::sum);
+          if (result.isOk()) {
+            repeatCall(request);
+          }
+        });
   }
 
   @Test
