@@ -109,6 +109,9 @@ final class CompactionScheduler implements AutoCloseable {
     database.options().compactionLimiter.setBytesPerSecond(bytesPerSecond);
     candidates.forEach(candidate -> candidate.compactor.checkGarbage(toleratedFraction));
     planReclaim(candidates);
+    if (isGarbageFillingDisk()) {
+      compactors.values().forEach(StoreCompactor::forceReclaim);
+    }
     if (abortIfDiskIsFull()) {
       return;
     }
@@ -116,6 +119,34 @@ final class CompactionScheduler implements AutoCloseable {
     startCompactions(candidates, () -> urgent);
     // Otherwise space is reclaimed in one store at a time, by a thread that has nothing else to do.
     startCompactions(candidates, () -> !isReclaiming());
+  }
+
+  /**
+   * Returns what flushes may write until the next schedule, or 0 while they must leave the free
+   * space to compactions. Job results are never refused, and can create garbage faster than a
+   * nearly full disk reclaims it. Such a wait ends without any flush.
+   */
+  long computeFlushAllowance() {
+    long unreservedBytes =
+        measureLastingFreeBytes() - diskSpace.getReservedBytes(Purpose.COMPACTION);
+    if ((runningCount > 0 && unreservedBytes < 2 * abortBelowBytes) || isGarbageFillingDisk()) {
+      return 0;
+    }
+    // On a disk that is full already, waiting gains nothing.
+    return unreservedBytes > 0 ? Math.ceilDiv(unreservedBytes, 8) : Long.MAX_VALUE;
+  }
+
+  /** Half of the minimum of free space is used, and the newer runs could be half of the rest. */
+  private boolean isGarbageFillingDisk() {
+    long freeBytes = measureLastingFreeBytes();
+    return freeBytes > 0
+        && freeBytes < diskSpace.getMinFreeBytes() / 2
+        && compactors.values().stream().mapToLong(StoreCompactor::getReclaimableBytes).sum()
+            > freeBytes / 2;
+  }
+
+  private long measureLastingFreeBytes() {
+    return volume.usableBytes().getAsLong() + database.mergeOutputBytes().get();
   }
 
   /** Returns the bytes per second, as an exponential moving average. */

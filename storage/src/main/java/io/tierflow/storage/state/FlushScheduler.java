@@ -34,6 +34,7 @@ final class FlushScheduler implements AutoCloseable {
   private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
   private final AtomicLong activeBytes = new AtomicLong();
   private final AtomicLong frozenBytes = new AtomicLong();
+  private final AtomicLong flushAllowanceBytes = new AtomicLong(Long.MAX_VALUE);
   private final AtomicLong progressCount = new AtomicLong();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("state-flush").daemon().factory());
@@ -69,6 +70,18 @@ final class FlushScheduler implements AutoCloseable {
     diskBudgetBytes = Math.max(minBytes, spareBytes / 4) + 2L * PagePool.PAGE_BYTES * stores.size();
   }
 
+  /**
+   * Once flushes have written {@code allowanceBytes}, they wait for the next call. So do writes if
+   * the buffers have their share of the disk, because the log keeps all that is buffered.
+   */
+  void setFlushAllowance(long allowanceBytes) {
+    flushAllowanceBytes.set(allowanceBytes);
+  }
+
+  private boolean awaitsSpace() {
+    return flushAllowanceBytes.get() <= 0;
+  }
+
   /** Makes all later writes and flushes fail. */
   void recordFailure(Throwable cause) {
     failure = cause;
@@ -94,7 +107,9 @@ final class FlushScheduler implements AutoCloseable {
   /** Blocks while the budget is exhausted and a flush is about to free memory. */
   void awaitCapacity() {
     requireNoFailure();
-    while (frozenBytes.get() > 0 && activeBytes.get() + frozenBytes.get() > budgetBytes) {
+    while (frozenBytes.get() > 0
+        && activeBytes.get() + frozenBytes.get()
+            > (awaitsSpace() ? Math.min(budgetBytes, diskBudgetBytes) : budgetBytes)) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       requireNoFailure();
     }
@@ -122,10 +137,11 @@ final class FlushScheduler implements AutoCloseable {
     activeBytes.addAndGet(-sizeBytes);
     var _ =
         submitTask(() -> {
-          while (!closing && isCompactionBehind(tables)) {
+          while (!closing && (awaitsSpace() || isCompactionBehind(tables))) {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
             requireNoFailure();
           }
+          flushAllowanceBytes.addAndGet(-sizeBytes);
           tables.ingestBuffer(buffer, deletions);
           onIngested.run();
           buffer.releaseMemory();

@@ -35,6 +35,7 @@ final class StateMaintenance implements AutoCloseable {
         () -> {
           flushScheduler.setSpareDiskBytes(diskSpace.getSpareBytes());
           compactionScheduler.scheduleCompactions();
+          flushScheduler.setFlushAllowance(compactionScheduler.computeFlushAllowance());
         });
     repeatTask(
         cacheThread,

@@ -39,11 +39,15 @@ final class StoreCompactor {
   private long previousDeletionCount;
   private long bufferedLargeBytes = NOT_SAMPLED;
   private boolean reclaimDue;
+  private boolean isReclaimForced;
   private boolean reclaiming;
   private boolean damageSeen;
 
   /** Whether the last full compaction failed or skipped files. */
   private boolean previousPassIncomplete;
+
+  private boolean previousPassFreedSpace;
+  private long passStartBytes;
 
   /**
    * Half of the last compaction that failed, which may have outgrown the free space. It holds until
@@ -106,6 +110,21 @@ final class StoreCompactor {
     reclaimDue = true;
   }
 
+  /** Returns a bound of the overwritten records, or 0 if a pass may not be able to drop them. */
+  long getReclaimableBytes() {
+    return (previousPassIncomplete && !previousPassFreedSpace)
+            || tables.hasExport()
+            || tables.getDamage() != null
+        ? 0
+        : tables.getLayout().getUpperBytes();
+  }
+
+  /** Plans a full compaction that does not wait for the store's flush, which waits for it. */
+  void forceReclaim() {
+    isReclaimForced = fullCompaction == null && getReclaimableBytes() > 0;
+    reclaimDue |= isReclaimForced;
+  }
+
   /** Whether a planned full compaction is running. */
   boolean isReclaiming() {
     return reclaiming && fullCompaction != null;
@@ -131,10 +150,12 @@ final class StoreCompactor {
     if (fullCompaction == null
         && busyFiles.isEmpty()
         && System.nanoTime() - nextFullCompactionNanos >= 0
-        && ((mayReclaim && reclaimDue && !store.isFlushing())
+        && ((mayReclaim && reclaimDue && (isReclaimForced || !store.isFlushing()))
             || MergePolicy.isFullCompactionDue(layout))) {
       reclaiming = reclaimDue;
       reclaimDue = false;
+      isReclaimForced = false;
+      passStartBytes = layout.getSizeBytes();
       fullCompaction =
           new FullCompaction(maxFileBytes, tables::hasLiveRecords, previousPassIncomplete);
     }
@@ -165,6 +186,7 @@ final class StoreCompactor {
       }
       if (!succeeded) {
         previousPassIncomplete = true;
+        previousPassFreedSpace = false;
         fullCompaction = null;
       }
     }
@@ -189,6 +211,7 @@ final class StoreCompactor {
     runningStep = fullCompaction.selectStep(layout, budget);
     if (runningStep == null) {
       previousPassIncomplete = fullCompaction.hasSkippedFiles();
+      previousPassFreedSpace = layout.getSizeBytes() + MIN_DELETED_BYTES < passStartBytes;
       fullCompaction = null;
       // It is due again at once if it has skipped what did not fit.
       nextFullCompactionNanos = System.nanoTime() + RETRY_DELAY_NANOS;

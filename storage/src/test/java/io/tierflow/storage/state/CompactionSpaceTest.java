@@ -183,6 +183,31 @@ class CompactionSpaceTest {
   }
 
   @Test
+  void overwritesWaitForTheCompactionsOfANearlyFullDisk() {
+    storage.close();
+    openStorage(new StateSettings(256 * MIB, 2, 64 * MIB));
+    putRecords(store, range(0, RECORD_COUNT), 0, VALUE_BYTES);
+    store.flush();
+    capacityBytes.set(measureTableBytes(directory) + 48 * MIB);
+
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(() -> {
+          range(1, 6)
+              .forEach(version -> putRecords(store, range(0, RECORD_COUNT), version, VALUE_BYTES));
+          store.flush();
+        });
+
+    waitUntil(
+        "the records are overwritten",
+        () -> {
+          assertThat(measureTableBytes(directory)).isLessThan(capacityBytes.get());
+          return writer.isDone();
+        });
+    writer.join();
+    assertThat(store.get(createKey(0))).isEqualTo(createValue(0, 5, VALUE_BYTES));
+  }
+
+  @Test
   void flushedFilesOfASmallDiskAreSmall() {
     storage.close();
     openStorage(new StateSettings(256 * MIB, 2, 8 * MIB));
