@@ -150,8 +150,7 @@ final class StoreCompactor {
     if (fullCompaction == null
         && busyFiles.isEmpty()
         && System.nanoTime() - nextFullCompactionNanos >= 0
-        && ((mayReclaim && reclaimDue && (isReclaimForced || !store.isFlushing()))
-            || MergePolicy.isFullCompactionDue(layout))) {
+        && ((mayReclaim && isReclaimReady()) || MergePolicy.isFullCompactionDue(layout))) {
       reclaiming = reclaimDue;
       reclaimDue = false;
       isReclaimForced = false;
@@ -172,6 +171,10 @@ final class StoreCompactor {
       maxTargetBytes = Long.MAX_VALUE;
     }
     return compaction;
+  }
+
+  private boolean isReclaimReady() {
+    return reclaimDue && (isReclaimForced || !store.isFlushing());
   }
 
   void finishCompaction(Compaction compaction, boolean succeeded) {

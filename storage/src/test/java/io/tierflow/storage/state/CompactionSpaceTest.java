@@ -185,10 +185,11 @@ class CompactionSpaceTest {
   @Test
   void overwritesWaitForTheCompactionsOfANearlyFullDisk() {
     storage.close();
+    // The live records have 20 MiB.
+    capacityBytes.set(68 * MIB);
     openStorage(new StateSettings(256 * MIB, 2, 64 * MIB));
     putRecords(store, range(0, RECORD_COUNT), 0, VALUE_BYTES);
     store.flush();
-    capacityBytes.set(measureTableBytes(directory) + 48 * MIB);
 
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(() -> {
