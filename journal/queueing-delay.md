@@ -96,8 +96,8 @@ A gateway cannot do better while it queues every slowdown for 3 s: those calls m
 ## A backlog of up to 10 s
 
 An independent reader of the argument above noted that it holds only for a large loss. At a quarter of the demand, as the slowest partition had, every queued call could be served in 9 s, so its late refusal was a choice.
-The limit is now 10 s instead of 6. That is the clients' default timeout, and with `max-slowdown` it keeps new calls out for less than the audit's 15 s.
-`OverloadTest.aLastingLossOfCapacityIsRefusedOnArrival` passes, and the same at a tenth of the capacity is the new expected failure. **Cost:** in that range, an accepted call waits for up to 10 s, and all new calls are refused meanwhile. It was not run on real processes.
+With a limit of 10 s instead of 6, `OverloadTest.aLastingLossOfCapacityIsRefusedOnArrival` passed, the same at a tenth of the capacity failed, and no other test changed. **I undid it.** All new calls are refused while that backlog is served,
+so it can add 4 s to the wait of a key, and the audit's keys already wait 13 to 20 s after a restart of all nodes, against a limit of 15. It moved a threshold from one promise to another, and was not run on real processes.
 
 A longer grace period after a handover would pass the other expected failure. It was not built: a failover is when capacity falls, and 8 s of grace would triple that backlog.
 

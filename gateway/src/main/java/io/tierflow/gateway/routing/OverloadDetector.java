@@ -44,10 +44,9 @@ final class OverloadDetector {
 
   /**
    * The backlog from before an overload is served if that takes at most this long, so that calls
-   * are refused only on arrival. A longer one would outlast the clients' default timeout, and keep
-   * all new calls out for more than 15 s with the grace period.
+   * are refused only on arrival. A longer one would keep all new calls out.
    */
-  private static final double MAX_DRAIN_SECONDS = 10;
+  private static final double MAX_DRAIN_SECONDS = 6;
 
   /** The excess of clients that wait for their answers varies by a slow leader's batch. */
   private static final int MIN_SLOWDOWN_GROWTH_COUNT = 2 * CreditGrants.MIN_CREDIT;
