@@ -3,8 +3,10 @@ package io.tierflow.engine;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createTask;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.event.EventDescriptions;
 import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.Wildcards;
@@ -13,11 +15,24 @@ import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.BatchView;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.Request;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batch must apply a pattern to the text that a search has: that of the variable's event. */
 class BatchPatternTest extends EngineFixture {
+  @Test
+  void escapesDoNotCountTowardTheRecordedPartOfAValue() {
+    String escape = "\\" + "u0436";
+    byte[] json = ("\"" + escape.repeat(1_400) + "\"").getBytes(UTF_8);
+    byte[] longJson = ("\"" + escape.repeat(20_000) + "\"").getBytes(UTF_8);
+
+    assertThat(EventDescriptions.describeValue(json).getValue())
+        .isEqualTo("\"" + Character.toString(0x436).repeat(1_400) + "\"");
+    assertThat(EventDescriptions.describeValue(json).getIsTruncated()).isFalse();
+    assertThat(EventDescriptions.describeValue(longJson).getIsTruncated()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "8000, *suffix*, 1, 0",

@@ -54,6 +54,15 @@ class RecordSearchTest {
   }
 
   @Test
+  void optionForPartialResultsKeepsASearchInTheEngine() throws Exception {
+    respondWithTasks(List.of(1L));
+
+    JsonNode answer = parseBody(sendSearch("user-tasks", "{'allowPartialResults': true}"));
+
+    assertThat(answer.findValuesAsText("userTaskKey")).containsExactly("1");
+  }
+
+  @Test
   void reportsThatALargeCountIsALowerBound() throws Exception {
     respondWithTasks(Collections.nCopies(10_001, 1L));
 

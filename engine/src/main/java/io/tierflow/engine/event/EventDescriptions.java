@@ -20,6 +20,7 @@ import io.tierflow.engine.schema.TaskTransition;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.HeldRecords;
+import io.tierflow.protocol.CanonicalJson;
 import io.tierflow.protocol.event.Element.Action;
 import io.tierflow.protocol.event.Incident;
 import io.tierflow.protocol.event.Instance;
@@ -207,7 +208,13 @@ public final class EventDescriptions {
 
   /** Returns the part of a variable's value that its events have, and so a search. */
   public static Variable.Builder describeValue(byte[] json) {
-    byte[] compact = JsonScanner.decodeCompactly(json, 0, json.length).getBytes(UTF_8);
+    String text = JsonScanner.decodeCompactly(json, 0, json.length);
+    byte[] compact = text.getBytes(UTF_8);
+    if (compact.length > MAX_VALUE_BYTES && text.contains("\\")) {
+      // Escapes must not decide what is cut. One has six characters for at least one byte.
+      String start = text.substring(0, Math.min(text.length(), 6 * (MAX_VALUE_BYTES + 4)));
+      compact = CanonicalJson.respellText(start).getBytes(UTF_8);
+    }
     int length = Math.min(compact.length, MAX_VALUE_BYTES);
     // A continuation byte must not begin the omitted part.
     while (length < compact.length && (compact[length] & 0xC0) == 0x80) {

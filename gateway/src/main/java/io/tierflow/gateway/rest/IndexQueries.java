@@ -100,6 +100,8 @@ public final class IndexQueries {
       page = body.detachObject("page");
       // Such a search has no pages, and only counts.
       Checks.requireCondition(!page.hasValue("limit", "0"), RestQueries.INVALID_LIMIT);
+      // The engine omits nothing.
+      boolean _ = body.takeBoolean("allowPartialResults");
       pageParser = parser.apply(body);
       body.rejectUnreadFields();
     } catch (InvalidRequestException e) {

@@ -115,7 +115,7 @@ final class Coverage {
           "The index has missed events, so it lacks some items that ended %s. Exclude that time in the filter, or send \"%s\": true"
               .formatted(gap.describeRange(), PARTIAL_OPTION));
     }
-    return gap != null;
+    return gap != null || gaps.canMissPresentItems(status);
   }
 
   /** Returns the property {@code index} of a search for {@code entity}. */

@@ -9,6 +9,7 @@ import io.tierflow.history.store.Row;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
+import io.tierflow.protocol.event.Level;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -38,8 +39,10 @@ record GapCoverage(Session session, Entity entity, Filter filter) {
       return null;
     }
     long truncationTime = status.getValue(Column.TRUNCATION_TIME) instanceof Long time ? time : 0;
-    for (TimeRange gap : listGaps(status).reversed()) {
-      TimeRange before = new TimeRange(0, gap.end());
+    for (TimeRange missed : listGaps(status).reversed()) {
+      TimeRange before = new TimeRange(0, missed.end());
+      // An instance that has ended in the gap is deleted with all its earlier items.
+      TimeRange gap = entity == Entity.PROCESS_INSTANCE ? missed : before;
       if (gap.end() > truncationTime
           && allowsTime(Column.END_TIME, gap)
           && allowsTime(Column.START_TIME, before)
@@ -48,6 +51,21 @@ record GapCoverage(Session session, Entity entity, Filter filter) {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether an item that the index has can fail the filter because of a gap. A snapshot has
+   * neither the times of activations nor the ended elements, jobs and operations of its instance.
+   */
+  boolean canMissPresentItems(Row status) throws SQLException {
+    boolean readsHistory =
+        entity == Entity.PROCESS_INSTANCE
+            ? filter.level() != Level.INSTANCES
+                || filter.toSql().text().contains(Table.OPERATION.toString())
+            : !selectTest(Column.ACTIVATION_TIME).equals(Sql.TRUE);
+    return readsHistory
+        && status.getNumber(Column.GAP_CHECKPOINT) > 0
+        && listGaps(status).stream().anyMatch(gap -> gap.end() > 0);
   }
 
   boolean allowsOpenItems() throws SQLException {

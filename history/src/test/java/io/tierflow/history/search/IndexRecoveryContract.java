@@ -183,6 +183,16 @@ public abstract class IndexRecoveryContract extends IndexContract {
       assertThat(searchInstances(filter, true).at("/page/hasMoreTotalItems").asBoolean()).isTrue();
     }
     assertThat(searchInstances("", false).at("/page/hasMoreTotalItems").asBoolean()).isTrue();
+    assertThat(
+            searchInstances("'state':'ACTIVE','elementInstanceState':'COMPLETED'", false)
+                .at("/page/hasMoreTotalItems")
+                .asBoolean())
+        .isTrue();
+    byte[] earlyTasks =
+        ("{\"filter\":{\"completionDate\":{\"$lt\":\"" + start + "\"}}}").getBytes(UTF_8);
+    assertThatThrownBy(() ->
+            new Searches(database, Duration.ofMinutes(1)).searchItems(Entity.USER_TASK, earlyTasks))
+        .hasMessageContaining("missed events");
     JsonNode key = listItems(Entity.PROCESS_INSTANCE).getFirst().get("processInstanceKey");
     for (String filter :
         List.of(
