@@ -17,9 +17,12 @@
 The channel already orders one key's messages for a whole root instance, so those need no bounds. If all undrained subscriptions have one key in another slot, none is compared.
 That also ends the slow delivery to over 256 waits for such a key, which advanced by 500 ms of publication time per resend.
 
+My first version made 50 items with a completion condition and one key take a resend per message, because only 8 subscriptions are in the instance's record, and the others kept their old bounds.
+A delivery that needs those bounds now loads up to 256 subscriptions. Beyond that, items that may share a key count as concurrent, as all did before.
+
 **Cost.** A step that begins to wait for several keys with buffered messages takes a round trip and a second delivery per message. A step with one key, or without buffered messages, is unchanged.
 
-**Open.** Concurrent items that write one variable, or throw an error, still race. Over 256 waits for the main key, or beside another key with buffered messages, still learn their bounds from resends.
+**Open.** Concurrent items that write one variable, or throw an error, still race. Over 256 waits for the main key, or beside another key with buffered messages, still learn the bounds for late messages from resends.
 A bound per key instead of per subscription would end that, but needs a count for each local key on the path of every wait.
 
 **Tests.** `KeyOrderLimitTest`, in which those two cases are expected to fail.

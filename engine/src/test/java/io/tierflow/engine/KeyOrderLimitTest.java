@@ -85,6 +85,28 @@ class KeyOrderLimitTest extends EngineFixture {
         .containsEntry("value", "0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"k, k, 50", "k, k, 600", "k, remote, 50", "k, remote, 600", "other, remote, 600"})
+  void manyOrderedItemsThatShareTheirKeysNeedFewResends(
+      String evenKey, String oddKey, int itemCount) {
+    String loop = createLoop(false, "", "=false");
+    deployWithScanKey(
+        "=if even(item) then evenKey else oddKey",
+        connectItems(START, createNode("receiveTask", "receive messageRef='scan'", loop)));
+    for (int item = 0; item < itemCount; item++) {
+      cluster.nowMillis++;
+      client.publishMessage("scan", item % 2 == 0 ? evenKey : oddKey, TestClient.TTL_MILLIS, "{}");
+    }
+    String variables =
+        "{'evenKey':'%s','oddKey':'%s','items':%s}"
+            .formatted(evenKey, oddKey, formatRange(itemCount));
+
+    long callId = client.submitRequest(client.createInstanceRequest(PROCESS, "k", variables), 0);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.responses).containsKey(callId);
+  }
+
   @Test
   void lateMessagesOfManyWaitsForOneKeyNeedNoResend() {
     assertThat(measureLateMessages("remote")).isLessThan(10_000);

@@ -118,6 +118,7 @@ public final class SubscriptionBarrier implements InputBarrier {
     long leadMillis = getLeadMillis(publishMillis, earliestMillis);
     boolean isLate =
         publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getStepMillis();
+    KeyOrder.loadSiblings(instance, subscription);
     List<Subscription> siblings = SiblingOrder.listUndrained(instance, subscription);
     long timerBoundMillis = earliestMillis;
     if (SiblingOrder.hasOtherUndrained(instance, subscription, siblings.size())) {

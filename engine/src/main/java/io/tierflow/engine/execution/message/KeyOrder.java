@@ -2,12 +2,14 @@ package io.tierflow.engine.execution.message;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.bpmn.model.LoopDefinition;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,23 +20,42 @@ import org.jspecify.annotations.Nullable;
 public final class KeyOrder {
   private static final int MIN_FEATURE_LEVEL = 5;
 
+  /** These bound the reads for one delivery. */
+  private static final int MAX_LOADED_SUBSCRIPTION_COUNT = 256;
+
+  private static final int MAX_LOADED_ELEMENT_COUNT = 2_048;
+
   private KeyOrder() {}
 
   /**
+   * Loads the siblings of {@code subscription} if their bounds are needed. One that is not in
+   * memory gets its bound only from a resend, so each message would cost one.
+   */
+  public static void loadSiblings(Instance instance, Subscription subscription) {
+    int undrainedCount = instance.getAttributes().getUndrainedSubscriptionCount();
+    if (undrainedCount > 1
+        && undrainedCount <= MAX_LOADED_SUBSCRIPTION_COUNT
+        && instance.getElementCount() <= MAX_LOADED_ELEMENT_COUNT
+        && isSupported(instance)
+        && mayEndOtherWaits(listScopes(instance, subscription))
+        && mayLackSiblings(instance, subscription)) {
+      instance.loadSubscriptions();
+    }
+  }
+
+  /**
    * Returns the undrained subscriptions for other keys whose older messages precede those of {@code
-   * subscription}, or null if all do. In a concurrent item, they are those that can end its wait.
+   * subscription}, or null if all do. In a concurrent item, and in one with too many siblings, they
+   * are those that can end its wait.
    */
   public static @Nullable List<Subscription> listRivals(
       Instance instance, Subscription subscription) {
-    if (instance.getState().getTransaction().getFeatureLevel() < MIN_FEATURE_LEVEL) {
+    if (!isSupported(instance)) {
       return List.of();
     }
-    Element owner = requireNonNull(instance.findElement(subscription.getElementKey()));
-    List<Element> scopes = new ArrayList<>(List.of(owner));
-    while (!scopes.getLast().isRoot()) {
-      scopes.add(scopes.getLast().getParent());
-    }
-    if (owner.hasLiveChildren() || scopes.stream().noneMatch(KeyOrder::hasConcurrentItems)) {
+    List<Element> scopes = listScopes(instance, subscription);
+    if (streamParallelLoops(scopes).findAny().isEmpty()
+        || (mayEndOtherWaits(scopes) && !mayLackSiblings(instance, subscription))) {
       return null;
     }
     return scopes.stream()
@@ -45,9 +66,41 @@ public final class KeyOrder {
         .toList();
   }
 
-  private static boolean hasConcurrentItems(Element scope) {
-    return scope.getNode() instanceof MultiInstanceBody body
-        && !body.getLoop().sequential()
-        && body.getLoop().completionCondition() == null;
+  private static boolean isSupported(Instance instance) {
+    return instance.getState().getTransaction().getFeatureLevel() >= MIN_FEATURE_LEVEL;
+  }
+
+  /** Returns the subscription's owner, and then its ancestors. */
+  private static List<Element> listScopes(Instance instance, Subscription subscription) {
+    List<Element> scopes = new ArrayList<>();
+    scopes.add(requireNonNull(instance.findElement(subscription.getElementKey())));
+    while (!scopes.getLast().isRoot()) {
+      scopes.add(scopes.getLast().getParent());
+    }
+    return scopes;
+  }
+
+  private static Stream<LoopDefinition> streamParallelLoops(List<Element> scopes) {
+    return scopes.stream()
+        .map(Element::getNode)
+        .filter(MultiInstanceBody.class::isInstance)
+        .map(body -> ((MultiInstanceBody) body).getLoop())
+        .filter(loop -> !loop.sequential());
+  }
+
+  private static boolean mayEndOtherWaits(List<Element> scopes) {
+    return scopes.getFirst().hasLiveChildren()
+        || streamParallelLoops(scopes).allMatch(loop -> loop.completionCondition() != null);
+  }
+
+  private static boolean mayLackSiblings(Instance instance, Subscription subscription) {
+    int loadedCount =
+        (int)
+            instance.getLoadedSubscriptions().stream().filter(other -> !other.isDrained()).count();
+    String key = subscription.getCorrelationKey();
+    return loadedCount < instance.getAttributes().getUndrainedSubscriptionCount()
+        && (instance.getState().ownsCorrelationKey(key)
+            || SiblingOrder.listUndrained(instance, subscription).size()
+                < instance.getDrainingKeys().getEntry(key).getUndrainedCount());
   }
 }

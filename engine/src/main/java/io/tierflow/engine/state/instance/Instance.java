@@ -307,6 +307,15 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     }
   }
 
+  /** Loads all elements and their subscriptions. */
+  public void loadSubscriptions() {
+    getRoot().loadDescendants();
+    List<Long> keys =
+        getLoadedElements().stream().flatMap(each -> each.listSubscriptionKeys().stream()).toList();
+    keys.forEach(subscriptions::prefetchEntry);
+    keys.forEach(subscriptions::findEntry);
+  }
+
   /** Returns whether only the index can tell which timers are due by {@code millis}. */
   public boolean hasUnsearchableTimers(long millis) {
     return getElementCount() > MAX_SEARCHED_ELEMENTS && mayHaveUnloadedTimers(millis);
