@@ -6,12 +6,15 @@ import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createCatch;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.MessageView;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +102,31 @@ class BufferedMessageTest extends EngineFixture {
     assertThat(listMessages(""))
         .map(message -> List.copyOf(message.getConsumerProcessIdsList()))
         .containsExactly(List.of(PROCESS), List.of());
+  }
+
+  /** Each message causes a job, and the worker completes one for every ten publications. */
+  @Test
+  @ExpectedFailure(message = "seconds of work in the buffered messages")
+  void publicationsThatOutrunTheJobsAreRefusedBeforeMinutesOfWorkWait() {
+    deployAndStart(
+        "{'key':'k'}",
+        connectItems(
+            START, createCatch("receive", createMessage("scan")), createTask("work"), "receive"));
+    int bufferedCount = 0;
+
+    for (int second = 0; second < 120; second++) {
+      for (int index = 0; index < 10; index++) {
+        Response response =
+            client.sendRequest(
+                client.createPublishRequest("scan", "k", MessageClient.HOUR_MILLIS, "{}"));
+        bufferedCount += response.getStatus() == Response.Status.OK ? 1 : 0;
+      }
+      client.completeJob("work", "{}");
+      bufferedCount--;
+      cluster.advanceTime(1_000);
+    }
+
+    assertThat(bufferedCount).as("seconds of work in the buffered messages").isLessThan(120);
   }
 
   private List<MessageView> listMessages(String name) {

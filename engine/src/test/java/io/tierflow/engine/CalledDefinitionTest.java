@@ -10,8 +10,10 @@ import static io.tierflow.engine.Models.createScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,21 @@ class CalledDefinitionTest extends EngineFixture {
     } else {
       assertThat(client.awaitResult(key)).containsEntry("result", "5");
     }
+  }
+
+  /** A deployment of release 0.3.0 or earlier lists no version tags. */
+  @Test
+  @ExpectedFailure(message = "incidents of the call")
+  void callByVersionTagFindsAProcessOfAnEarlierRelease() {
+    deployments.deployResources(
+        createCalled("process", 1, "a").toBuilder().clearProcessVersionTags().build());
+    deployments.deployResources(createCaller("process", "versionTag' versionTag='a"));
+
+    client.createInstance(PROCESS, "k", "{}");
+
+    assertThat(cluster.countRecords())
+        .as("incidents of the call")
+        .doesNotContainKey(RecordKind.INCIDENT);
   }
 
   private long startWithDecision(String expression, String variables) {

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -271,6 +272,24 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key))
         .as("elements after the broadcast")
         .containsExactly("received");
+  }
+
+  @Test
+  @ExpectedFailure(message = "records when the other signal is acknowledged")
+  void signalPassesALongRunningStepThatComputesAnotherName() {
+    client.deployResource(
+        createProcess(PROCESS, connectItems(START, DELAY, STEPS, WAIT, RECEIVED))
+            .replace("name='alert'", "name='=signalName'"));
+    client.createInstance(
+        PROCESS, "k", "{'signalName':'alert','items':" + formatRange(200_000) + "}");
+    beginTimerStep("none");
+
+    runTasksSlowlyUntilAnswered(
+        client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
+
+    assertThat(cluster.countRecords())
+        .as("records when the other signal is acknowledged")
+        .containsKey(RecordKind.STEP_QUEUE_PAGE);
   }
 
   @Test

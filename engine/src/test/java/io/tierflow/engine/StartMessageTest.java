@@ -13,6 +13,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,32 @@ class StartMessageTest extends EngineFixture {
     cluster.runFor(100);
 
     assertThat(getRunningNumber()).isEqualTo("2");
+  }
+
+  /** The deployment's acknowledgement, and each later deployment, waits for this scan. */
+  @Test
+  @ExpectedFailure(message = "records that the deployment scans")
+  void returnedStartEventScansNoMessageOfAnotherEvent() {
+    int keyCount = 500;
+    deployStartEvent("scan");
+    for (int index = 0; index < keyCount; index++) {
+      client.publishMessage("scan", "key" + index, 0, "{}");
+      client.publishMessage("scan", "key" + index, MessageClient.HOUR_MILLIS, "{}");
+    }
+    deployStartEvent("stop");
+    client.activateJobs("work").forEach(job -> client.completeJob(job, "{}"));
+    suspendBufferedMessage();
+    cluster.runFor(1_000);
+    assertThat(cluster.countRecords()).containsEntry(RecordKind.SUSPENDED_START, keyCount + 1);
+    cluster.statistics.resetCounters();
+
+    deployStartEvent("order");
+    cluster.waitUntil(
+        () -> cluster.partitions.stream().noneMatch(each -> each.engine.isUpdatingStartEvents()));
+
+    assertThat(cluster.statistics.scannedRecordCount)
+        .as("records that the deployment scans")
+        .isLessThan(keyCount / 10);
   }
 
   @ParameterizedTest

@@ -11,10 +11,12 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.BackupSchedule;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.MoveReport;
 import io.tierflow.protocol.schema.Restore;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -354,6 +356,28 @@ class ArchiveTest {
         .hasSizeLessThan(40);
     archive.restoreInto(TARGET, millisByValue[46]);
     assertThat(readValue(archive.backups, instanceKey)).isBetween(44, 45);
+  }
+
+  @Test
+  @ExpectedFailure(message = "log objects after the retention")
+  void logOfAStoppedArchiveExpires() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    BackupSchedule.Builder schedule = ArchiveScenario.createSchedule().setIntervalMillis(10_000);
+    schedule.getArchiveBuilder().setRetentionMillis(15_000);
+    ArchiveScenario archive = new ArchiveScenario(scenario).startArchive(schedule);
+    writeValue(archive.backups, scenario.createRegister(), 1);
+    archive.waitForPoint();
+    List<String> logNames =
+        archive.backups.archive.getContents().keySet().stream().filter(LOG_OBJECTS).toList();
+    assertThat(logNames).isNotEmpty();
+
+    assertThat(archive.setSchedule(schedule.clearArchive()).getStatus())
+        .isEqualTo(ControlResponse.Status.OK);
+    scenario.runForMillis(60_000);
+
+    assertThat(archive.backups.archive.getContents().keySet())
+        .as("log objects after the retention")
+        .doesNotContainAnyElementsOf(logNames);
   }
 
   @Test

@@ -5,9 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
+import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.VersionRange;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
@@ -15,6 +18,7 @@ import io.tierflow.simulation.fault.Slowness;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +60,25 @@ class LeaderBalanceTest {
     assertBalanced(scenario, 12);
 
     scenario.finishAndVerify();
+  }
+
+  /** One node leads two partitions, which are as large as the others. */
+  @Test
+  @ExpectedFailure(message = "slots that the busiest node leads")
+  void threeNodesLeadEqualSharesOfTheSlotsOfFourPartitions() {
+    Scenario scenario = new Scenario(1, 3, 4);
+    scenario.runForMillis(BALANCE_TIMEOUT.toMillis());
+
+    IntSummaryStatistics slotCounts =
+        scenario.cluster.getRunningNodes().stream()
+            .mapToInt(
+                node -> node.getEngineStatuses().stream().mapToInt(EngineStatus::slotCount).sum())
+            .summaryStatistics();
+
+    assertThat(slotCounts.getSum()).isEqualTo(Slots.COUNT);
+    assertThat(slotCounts.getMax())
+        .as("slots that the busiest node leads")
+        .isLessThan(Slots.COUNT * 2 / 5);
   }
 
   @Test

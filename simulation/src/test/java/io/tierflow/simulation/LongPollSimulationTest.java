@@ -8,11 +8,13 @@ import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +148,31 @@ class LongPollSimulationTest {
     assertThat(polls).noneMatch(poll -> poll.isRelocated).allMatch(poll -> !poll.answers.isEmpty());
     assertThat(polls.stream().flatMap(poll -> poll.answers.stream()))
         .containsOnly(Answer.JOBS, Answer.NO_JOBS);
+  }
+
+  /** Saturated nodes answer late, although a round trip is shorter than the polls. */
+  @Test
+  @ExpectedFailure(message = "answers to the idle polls")
+  void idlePollsOfManyTypesAreNotRefusedBySaturatedNodes() {
+    scenario = new Scenario(1, 3, 4);
+    scenario.network.addFilter((_, _, envelope) ->
+        envelope.hasRequests() || envelope.hasResponses()
+            ? Duration.ofSeconds(3).toNanos()
+            : Filter.PASS);
+    List<Recorder> polls = Stream.generate(Recorder::new).limit(500).toList();
+
+    for (int index = 0; index < polls.size(); index++) {
+      JobSelection selection = new JobSelection("type-" + index, 300_000, List.of());
+      Recorder poll = polls.get(index);
+      StockWorkerModel.callGateway(
+          scenario.cluster.getMachine(index % 3),
+          core -> core.pollJobs(selection, new PollRequest(32, 10_000, 60_000), poll));
+    }
+    scenario.runForMillis(20_000);
+
+    assertThat(polls.stream().flatMap(poll -> poll.answers.stream()).distinct())
+        .as("answers to the idle polls")
+        .containsExactly(Answer.NO_JOBS);
   }
 
   private void delayJobEvents(Machine gateway, long delayMillis) {

@@ -15,6 +15,7 @@ import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.runtime.testing.SimulatedNetwork;
@@ -114,6 +115,22 @@ class ReclamationTest {
       assertThat(file.tryRead(0, ByteBuffer.allocate(1))).isTrue();
     }
     assertThat(findCopies(scenario, MARKER)).isEmpty();
+  }
+
+  /** That file places the process's creations with an idempotency key. */
+  @Test
+  @ExpectedFailure(message = "copies of version 1")
+  void deletedFirstVersionLeavesEveryDisk() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    String model = Commands.readModel("register").replace("register", "unique");
+    long definitionKey = deployModel(scenario, "unique", model + MARKER);
+    deployModel(scenario, "unique", model);
+    scenario.runForMillis(2_000);
+
+    deleteVersion(scenario, definitionKey);
+    scenario.runForMillis(SEVERAL_SCANS_MILLIS);
+
+    assertThat(findCopies(scenario, MARKER)).as("copies of version 1").isEmpty();
   }
 
   /** The last called instance has a record of its own, apart from its parent's. */

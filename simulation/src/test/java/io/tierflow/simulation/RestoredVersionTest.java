@@ -2,9 +2,16 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.Backup;
+import io.tierflow.protocol.schema.Restore;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.SimulatedCluster;
+import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +29,38 @@ class RestoredVersionTest {
     backups.restoreInto(ClusterSettings.createDefault(3, 1), backup);
 
     assertThat(deployVersion("new")).as("version after the restore").isNotEqualTo(lostVersion);
+  }
+
+  /** The second cluster starts below the counter of the first, and later passes its keys. */
+  @Test
+  @ExpectedFailure(message = "counter of a key after the second restore")
+  void restoreWithClocksThatAreBehindGivesOnlyHigherKeys() {
+    Backup backup = backups.createBackup();
+    backups.source.runFor(Duration.ofSeconds(60));
+    long firstCounter = restoreAndCreateKeyCounter(backup, Duration.ZERO);
+
+    long secondCounter = restoreAndCreateKeyCounter(backup, Duration.ofSeconds(-50));
+
+    assertThat(secondCounter)
+        .as("counter of a key after the second restore")
+        .isGreaterThan(firstCounter);
+  }
+
+  private long restoreAndCreateKeyCounter(Backup backup, Duration clockError) {
+    SimulatedCluster target = backups.replaceCluster(ClusterSettings.createDefault(3, 1));
+    target.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    target
+        .getMachines()
+        .forEach(machine -> machine.getClock().setSkewMillis(clockError.toMillis()));
+    target.getMachines().forEach(machine -> machine.getClock().setSynchronized(true));
+    target.getMachines().forEach(Machine::start);
+    target.runFor(Duration.ofSeconds(5));
+    backups.waitForPhase(backups.startRestore(backup.getId()), Restore.Phase.LOADED);
+    backups.finishRestore(backup);
+    return Keys.getCounter(
+        SlotMoveScenario.requireOk(backups.sendRequest(Commands.createRegister("id")))
+            .getInstance()
+            .getInstanceKey());
   }
 
   private int deployVersion(String comment) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
@@ -62,6 +63,21 @@ class SlowNodeTest {
     }
 
     assertThat(sumTerms()).isEqualTo(termSum);
+  }
+
+  /** The index's writer takes the cores in this way during a bulk creation. */
+  @Test
+  @ExpectedFailure(message = "sum of the terms after the shortage")
+  void shortageOfCpuForTwoSecondsMovesNoLeadership() {
+    scenario.runForMillis(8_000);
+    long termSum = sumTerms();
+
+    Runnable undo = Slowness.CPU.slowDown(scenario.cluster, getNode(0));
+    scenario.runForMillis(2_000);
+    undo.run();
+    scenario.runForMillis(5_000);
+
+    assertThat(sumTerms()).as("sum of the terms after the shortage").isEqualTo(termSum);
   }
 
   @Test

@@ -83,6 +83,23 @@ class UndetectedClockErrorTest extends TimeTestBase {
     assertTimersWait(timers, "delay");
   }
 
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void moveToAPartitionWhoseClocksAreSlightlyAheadShortensNoDuration() {
+    scenario = new Scenario(1, ClusterSettings.createDefault(2, 2).withReplicationFactor(1));
+    scenario.cluster.tolerateClockError(ERROR);
+    scenario.getLeader(1).getClock().setSkewMillis(900);
+    scenario.runForMillis(5_000);
+    long startMillis = getTrueMillis();
+    List<Long> timers = createTimers(Duration.ofSeconds(30), Duration.ofDays(1));
+
+    scenario.startResize(1);
+    runUntilMillis(startMillis + 29_500);
+
+    assertThat(scenario.cluster.getActiveGroups()).hasSize(2);
+    assertTimersWait(timers, "delay");
+  }
+
   private void startCluster(int nodeCount) {
     scenario =
         new Scenario(
