@@ -49,6 +49,8 @@ A timer that is due at once takes the announcements of the timer before it. My f
 
 A changed variable or a migration repeats the announcements, and so does a date that a step of the calendar has moved. The search also passes the inclusive joins that the step can release. A tester had found the last two by reading; both lost the message.
 
+An independent test found that each change queued a trial of its own, which delayed timers by minutes. A timer now has at most one pending. It also found that a compensation needs a trial.
+
 **Cost.** Such a timer takes a further transaction at its start, and after each change of a variable that its process reads. Every other write of a variable compares the old value, and a changed one is looked up in a set.
 
 ## Open
@@ -59,6 +61,8 @@ The wait is not announced if:
 - its timer starts the instance, or began below feature level 5;
 - it follows a buffered message, or its key depends on the due time, on another overdue timer, or on a called process that is deployed later;
 - its key is computed after more than one transaction's work, or behind a signal throw event;
+- its trial stopped at a join, or did not end its process, and the other token has arrived since;
+- a variable changes that only a decision, or a called or calling process, reads;
 - a variable changes in an instance with over 256 elements, or outside the called process that has the timer.
 
 In each case the key's slot has the same inputs as without the instance, so only the first choice above could close it.

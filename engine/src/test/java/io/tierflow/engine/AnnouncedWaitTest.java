@@ -18,6 +18,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
@@ -173,6 +174,20 @@ class AnnouncedWaitTest extends EngineFixture {
     publishDuringOutage();
 
     assertThat(client.activateJobs("received")).as("jobs behind the computed key").hasSize(1);
+  }
+
+  @Test
+  void changesShareThePendingTrialOfATimer() {
+    String copy = createScript("copy", "key", "=next");
+    long key = deployAndStart("{'next':'k'}", connectItems(START, DELAY, copy, WAIT, RECEIVED));
+    cluster.runFor(100);
+    cluster.pauseTasks();
+
+    for (int index = 0; index < 20; index++) {
+      client.setVariables(key, "{'next':'key" + index + "'}");
+    }
+
+    assertThat(cluster.countRecords().get(RecordKind.DUE_TASK)).isLessThanOrEqualTo(3);
   }
 
   @Test

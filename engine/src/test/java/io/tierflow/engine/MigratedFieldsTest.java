@@ -27,7 +27,7 @@ class MigratedFieldsTest {
               repetitions task_transition message_process_id result_names loop incident_key user_task
               join_diversions
               """),
-          entry("TimerRecord", "event_index cycle"),
+          entry("TimerRecord", "event_index cycle has_pending_trial"),
           entry("JobRecord", "headers_json"),
           entry("IndexCount", "index"),
           entry("DeadlockedJoin", "gateway_index"),

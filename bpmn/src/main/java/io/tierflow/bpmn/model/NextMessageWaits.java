@@ -55,6 +55,8 @@ final class NextMessageWaits {
         search.passedNodes.stream()
             .anyMatch(node ->
                 node instanceof CallActivity
+                    || (node instanceof ThrowEvent thrown
+                        && thrown.getDefinition() instanceof EventDefinition.Compensation)
                     || variableNames.stream().anyMatch(name -> assignsVariable(node, name)));
     return new NextWaits(
         messages,

@@ -9,7 +9,7 @@ import java.util.Set;
  * @param messages those of its own process
  * @param newMessages the same, without those whose expressions its element already waits for
  * @param variableNames the variables that the names and keys of {@code messages} read
- * @param isComputed the step may assign one of those variables, or call a process
+ * @param isComputed the step may assign one of those variables, call a process, or compensate
  * @param mayEndProcess the step may continue in a calling process
  */
 public record NextWaits(

@@ -224,7 +224,7 @@ final class ElementMigration {
       int eventIndex = mapEventIndex(timer.getEventIndex());
       if (eventIndex != timer.getEventIndex()) {
         entries.cancelTimer(element, timer);
-        movedTimers.add(timer.toBuilder().setEventIndex(eventIndex).build());
+        movedTimers.add(timer.toBuilder().setEventIndex(eventIndex).clearHasPendingTrial().build());
         element.editDetails().setTimers(position, movedTimers.getLast());
       }
     }

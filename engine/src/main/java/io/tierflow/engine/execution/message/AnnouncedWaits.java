@@ -134,6 +134,7 @@ public final class AnnouncedWaits {
     if (timer == null) {
       return;
     }
+    trySetPendingTrial(owner, eventIndex, false);
     CatchEvent event = getEvent(owner, timer);
     Set<Wait> waits = listWaits(owner, event, event.getNextWaits().messages());
     trialWaits.forEach(wait -> addWait(owner, wait, waits));
@@ -211,7 +212,18 @@ public final class AnnouncedWaits {
     }
   }
 
-  static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
+  /** Returns false if the timer has ended, or has that state already. */
+  static boolean trySetPendingTrial(Element owner, int eventIndex, boolean isPending) {
+    TimerRecord timer = findTimer(owner, eventIndex);
+    if (timer == null || timer.getHasPendingTrial() == isPending) {
+      return false;
+    }
+    int index = owner.getDetails().getTimersList().indexOf(timer);
+    owner.editDetails().setTimers(index, timer.toBuilder().setHasPendingTrial(isPending));
+    return true;
+  }
+
+  private static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
     return owner.getDetails().getTimersList().stream()
         .filter(timer -> timer.getEventIndex() == eventIndex)
         .findFirst()

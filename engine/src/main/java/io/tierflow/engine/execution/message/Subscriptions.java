@@ -121,11 +121,13 @@ public final class Subscriptions implements EventSubscriptions {
     requestedTrials.add(new TimerTrial(owner, eventIndex));
   }
 
-  /** Schedules one trial for each timer that has requested any, and still runs. */
+  /**
+   * Schedules one trial for each timer that has requested any, still runs, and has none pending.
+   */
   public void scheduleTrials() {
     for (TimerTrial trial : requestedTrials) {
       if (trial.owner().isLive()
-          && AnnouncedWaits.findTimer(trial.owner(), trial.eventIndex()) != null) {
+          && AnnouncedWaits.trySetPendingTrial(trial.owner(), trial.eventIndex(), true)) {
         execution.getDueTasks().scheduleTimerTrial(trial.owner(), trial.eventIndex());
       }
     }

@@ -235,6 +235,7 @@ public final class Timers {
     long waitMillis = Math.max(0, dueMillis - calendarMillis);
     timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
     timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis));
+    timer.clearHasPendingTrial();
     timer.clearStartDelayMillis().clearTokenDelayMillis().clearUnverifiedDowntimeMillis();
     if (!schedule.hasDates() && transaction.getFeatureLevel() >= 5) {
       timer.setUnverifiedDowntimeMillis(getDowntimeMillis());
