@@ -265,6 +265,24 @@ class AnnouncedWaitTest extends EngineFixture {
     assertThat(client.activateJobs("received")).as("jobs behind the lost announcement").hasSize(1);
   }
 
+  /** Only a changed variable repeats a trial. */
+  @Test
+  @ExpectedFailure(message = "jobs behind the join")
+  void publicationWaitsForATimerBeforeAJoinWhoseOtherTokenFollowsItsTrial() {
+    String join = createNode("parallelGateway", "join");
+    deployAndStart(
+        "{'key':'k'}",
+        connectItems(START, DELAY, join, SET_KEY, WAIT, RECEIVED),
+        connectItems("start", createTask("work"), "join"));
+    cluster.runFor(100);
+    client.completeJob(client.activateJob("work"), "{}");
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).as("jobs behind the join").hasSize(1);
+  }
+
   private String createComputingModel(String shape) {
     String call =
         createNode(

@@ -17,6 +17,7 @@ import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +106,29 @@ class KeyOrderLimitTest extends EngineFixture {
     cluster.runFor(5_000);
 
     assertThat(cluster.responses).containsKey(callId);
+  }
+
+  /** Each instance is first for its own key, and learns the other key's bound from a resend. */
+  @Test
+  @ExpectedFailure(message = "answers before a resend")
+  void instancesThatCompeteForTwoKeysNeedNoResend() {
+    deployWithScanKey(
+        "=scanKey",
+        connectItems(START, createNode("receiveTask", "receive messageRef='scan'"))
+            + createBoundary("cancel", "receive", true, createMessage("stop")));
+    client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{}");
+    client.publishMessage("stop", "k", TestClient.TTL_MILLIS, "{}");
+    cluster.minDelayMillis = 1;
+    String variables = "{'key':'k','scanKey':'remote'}";
+
+    Long[] callIds =
+        Stream.of("k", "remote")
+            .map(key ->
+                client.submitRequest(client.createInstanceRequest(PROCESS, key, variables), 0))
+            .toArray(Long[]::new);
+    cluster.runFor(200);
+
+    assertThat(cluster.responses).as("answers before a resend").containsKeys(callIds);
   }
 
   @Test
