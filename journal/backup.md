@@ -65,6 +65,8 @@ So the counter is the time since 2024, at 2^19 a second, which lasts until 2054.
 The design added 2^20 to the keys of definitions, which has the same flaw, and their 28 bits have no room for a time. But a counter below 2^28 is unused in every slot, so the slot's 14 bits
 take the high part of the time.
 
+The rate is now enforced, and a point can reveal a wrong clock: see [the bug](bugs/second-restore-reuses-keys.md).
+
 Raising the counter was not enough: [instances hold reserved keys](bugs/restored-instances-reuse-job-keys.md).
 
 I first refused a finish at a time before the backup's. One wrong clock at the backup would then have blocked its restore for as long as the error. Times now come from the voters' agreed clock,

@@ -128,12 +128,22 @@ final class BackupScenario {
 
   /** Starts an empty cluster in place of the current one, whose machines are lost. */
   SimulatedCluster replaceCluster(ClusterSettings settings) {
+    return replaceCluster(settings, Duration.ZERO);
+  }
+
+  /** All clocks of the new cluster are wrong by {@code skew}. */
+  SimulatedCluster replaceCluster(ClusterSettings settings, Duration skew) {
     cluster.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
-    return addCluster(settings, archive);
+    return addCluster(settings, archive, skew);
   }
 
   /** Starts an empty cluster, which gets the later operations. */
   SimulatedCluster addCluster(ClusterSettings settings, SimulatedArchive store) {
+    return addCluster(settings, store, Duration.ZERO);
+  }
+
+  private SimulatedCluster addCluster(
+      ClusterSettings settings, SimulatedArchive store, Duration skew) {
     VersionRange levels =
         cluster.getMachines().stream()
             .map(Machine::getFeatureLevels)
@@ -141,6 +151,10 @@ final class BackupScenario {
             .orElseThrow();
     cluster = new SimulatedCluster(source.getScheduler(), settings);
     cluster.getMachines().forEach(machine -> machine.setFeatureLevels(levels));
+    if (!skew.isZero()) {
+      cluster.tolerateClockError(skew.abs());
+      cluster.getMachines().forEach(machine -> machine.getClock().setSkewMillis(skew.toMillis()));
+    }
     cluster.setArchive(store);
     cluster.getMachines().forEach(Machine::start);
     cluster.waitUntilEmpty(

@@ -357,7 +357,11 @@ public final class RestoreCoordinator {
   }
 
   private void skipDefinitionKeys() {
-    deployments.skipKeysUpTo(Keys.getRestoredDefinitionKey(getRestore().getFinishMillis()));
+    Restore restore = getRestore();
+    if (restore.getFinishMillis() != 0) {
+      long sourceKey = deployments.getLastKeyAt(restore.getDeploymentCount());
+      deployments.skipKeysUpTo(Keys.getRestoredDefinitionKey(restore.getFinishMillis(), sourceKey));
+    }
   }
 
   private String describeProgress() {

@@ -201,6 +201,15 @@ public final class DeploymentRegistry {
     unstoredEntries.add(entry);
   }
 
+  /** Returns the last key that the first {@code entryCount} entries have assigned, or 0. */
+  public long getLastKeyAt(long entryCount) {
+    return catalog.getDefinitions().stream()
+        .filter(definition -> definition.getDeployment().getSequence() <= entryCount)
+        .mapToLong(DeployedDefinition::getKey)
+        .max()
+        .orElse(0);
+  }
+
   public void skipKeysUpTo(long key) {
     lastKey = Math.max(lastKey, key);
   }

@@ -100,10 +100,15 @@ public final class RestoreTarget {
     }
     PartitionCounters counters = state.counters;
     for (SlotOrigin origin : origins) {
-      counters.mergeHeader(origin.getHeader());
+      PartitionHeader source = origin.getHeader();
+      counters.mergeHeader(source);
+      if (source.getRestoredKeyCounter() != 0) {
+        counters.skipKeysBelow(
+            Keys.getCounterAfterSource(
+                source.getNextKeyCounter(), source.getTimeMillis(), restore.getFinishMillis()));
+      }
     }
-    counters.nextKeyCounter =
-        Math.max(counters.nextKeyCounter, Keys.getRestoredCounter(restore.getFinishMillis()));
+    counters.skipKeysBelow(Keys.getRestoredCounter(restore.getFinishMillis()));
     counters.restoredKeyCounter = counters.nextKeyCounter;
     PartitionHeader[] headerBySlot = new PartitionHeader[Slots.COUNT];
     for (SlotOrigin origin : origins) {

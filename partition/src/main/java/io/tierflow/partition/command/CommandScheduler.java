@@ -139,8 +139,9 @@ public final class CommandScheduler {
       return;
     }
     runStartNanos = loop.getMonotonicNanos();
-    // No request arrives during a run. After the pause's timeout, a tick requests the next one.
-    if (!pipeline.cutPauses.tryBeginRun(runStartNanos)) {
+    // No request arrives during a run. After either wait, a tick requests the next one.
+    if (!counters.canGenerateKeys(getRunStartMillis())
+        || !pipeline.cutPauses.tryBeginRun(runStartNanos)) {
       return;
     }
     long deadlineNanos = runStartNanos + MAX_RUN_NANOS;

@@ -53,6 +53,8 @@ public final class PartitionCounters {
    */
   public final CausalContext causalContext = new CausalContext();
 
+  private final RestoredKeyLimit restoredKeyLimit = new RestoredKeyLimit();
+
   /** Returns the header among the mutations of one entry, or null. */
   public static @Nullable PartitionHeader findHeader(List<Mutation> mutations) {
     for (Mutation mutation : mutations.reversed()) {
@@ -74,9 +76,21 @@ public final class PartitionCounters {
   /** Merges what may only grow, except the deployments, from a stored or foreign header. */
   public void mergeHeader(PartitionHeader header) {
     causalContext.mergeHeader(header);
-    nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
+    skipKeysBelow(header.getNextKeyCounter());
     restoredKeyCounter = Math.max(restoredKeyCounter, header.getRestoredKeyCounter());
     retainsDefinitions |= header.getRetainsDefinitions();
+  }
+
+  public void skipKeysBelow(long counter) {
+    nextKeyCounter = Math.max(nextKeyCounter, counter);
+    restoredKeyLimit.raiseLimit(counter);
+  }
+
+  /** Returns false while further keys could be generated again after the next restore. */
+  public boolean canGenerateKeys(long monotonicMillis) {
+    return restoredKeyCounter == 0
+        || nextKeyCounter
+            <= restoredKeyLimit.advanceLimit(nextKeyCounter, timeMillis, monotonicMillis);
   }
 
   /** Makes {@link #eventLog} hold for the acquired {@code slots} too. */
