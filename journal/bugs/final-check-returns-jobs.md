@@ -1,4 +1,4 @@
-# A long poll returns the jobs that arrive during its final check (open)
+# A long poll returns the jobs that arrive during its final check
 
 **Found by** an independent model tester of the rule that a long poll's empty answer needs every slot's confirmation, with [a script](scripts/clients/final-check-returns-jobs.py). That rule caused it.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The poll waits up to 700 ms after its timeout, but returns the jobs of an answer that is over 150 ms late.
 
-**Not tried.** Delivering those jobs. A client that gives up at its `requestTimeout` would leave them waiting for their timeout. The rule stays, because without it 5% of the polls in a slow resize denied an existing job.
+**Fix.** Every poll can be answered with jobs until its final check ends, as a short one already could. The stock clients wait longer than that: the Java client for 1 s over REST, and a gRPC deadline bounds the check.
+The check itself stays, because without it 5% of the polls in a slow resize denied an existing job.
 
-**Test.** `LatePollAnswerTest`, an expected failure.
+**Cost.** A client that stops reading at its `requestTimeout` without closing the call leaves a job of those 700 ms waiting for its timeout. The claim of a long poll with an `idempotency-key` lasts 700 ms longer.
+
+**Test.** `LatePollAnswerTest`. As a passing test it must not depend on the machine's speed, so it skips an attempt that outlasts the final check as well.

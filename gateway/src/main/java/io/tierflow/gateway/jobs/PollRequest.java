@@ -30,12 +30,13 @@ public record PollRequest(
     return timeoutMillis < MIN_LONG_TIMEOUT_MILLIS;
   }
 
-  /** Returns for how long the client is known to wait for an answer with jobs. */
-  public long getMaxDurationMillis() {
-    return isShort() ? getFinalCheckEndMillis() : Math.min(timeoutMillis, deadlineMillis);
+  /** Returns for how long a long poll waits for new jobs. */
+  long getWaitMillis() {
+    return Math.min(timeoutMillis, deadlineMillis);
   }
 
-  long getFinalCheckEndMillis() {
+  /** Returns when the final check ends. Until then, the poll can be answered with jobs. */
+  public long getMaxDurationMillis() {
     return Math.min(Math.max(0, timeoutMillis) + finalCheckMillis, deadlineMillis);
   }
 }

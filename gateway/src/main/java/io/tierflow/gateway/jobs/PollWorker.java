@@ -52,7 +52,7 @@ final class PollWorker extends Worker {
     } else if (request.isShort()) {
       timer = scheduleTask(request.timeoutMillis(), this::startFinalCheck);
     } else {
-      long timeoutNanos = host.getNanos() + MILLISECONDS.toNanos(request.getMaxDurationMillis());
+      long timeoutNanos = host.getNanos() + MILLISECONDS.toNanos(request.getWaitMillis());
       timer = host.scheduleTask(computeCheckDelayNanos(), () -> requestEvidence(timeoutNanos));
     }
   }
@@ -63,7 +63,7 @@ final class PollWorker extends Worker {
    */
   private long computeCheckDelayNanos() {
     long maxDelayNanos =
-        MILLISECONDS.toNanos(Math.min(request.getMaxDurationMillis() / 2, MAX_CHECK_DELAY_MILLIS));
+        MILLISECONDS.toNanos(Math.min(request.getWaitMillis() / 2, MAX_CHECK_DELAY_MILLIS));
     long excessNanos = (host.getNanos() + maxDelayNanos) % SECONDS.toNanos(1);
     return excessNanos < maxDelayNanos / 4 ? maxDelayNanos - excessNanos : maxDelayNanos;
   }
@@ -91,7 +91,7 @@ final class PollWorker extends Worker {
 
   private void startFinalCheck() {
     timer =
-        scheduleTask(request.getFinalCheckEndMillis() - request.timeoutMillis(), this::answerPoll);
+        scheduleTask(request.getMaxDurationMillis() - request.timeoutMillis(), this::answerPoll);
     isInFinalCheck = true;
     if (request.isShort()) {
       subscription.addShortPoll(this);
