@@ -11,10 +11,17 @@ answered in that time. The lease is still tracked, so a shutdown still confirms 
 
 Rejected: freeing the window when the result fails. A worker that repeats its completion, as the manual advises, still holds the job.
 
-**Open.** The stream of a worker that also polls is freed only if the worker's result went through the stream's node. Otherwise that node cannot
-tell a finished job from an extended one, and a job beyond its capacity deadlocks the stock Java worker. With `maxJobsActive` of 3 or more, its polls
-continue. With 1 or 2, it gets no job until the partition returns. A fix needs gateways to tell each other of results.
+**A worker that also polls** is freed only after its result. Without one, the stream's node cannot tell a finished job from an extended one, and a job beyond its capacity
+deadlocks the stock Java worker. At first only a result through the stream's node counted, so with `maxJobsActive` 1 or 2 a worker behind a load balancer got no job until the partition returned.
+From feature level 5, a gateway that sees an unavailable partition tells all others each second which of their jobs have an unanswered result.
+
+| Option | Why not |
+| --- | --- |
+| The partition reports each extension to the lease's gateway | The report is lost with the leader, which is just when it matters. A lost announcement of a result only keeps the job counting |
+| Announce a result once, when it fails | The next attempt can outlast the job timeout, and the worker still holds the job |
+
+That costs one set entry per pending result of another gateway's job (not measured), and during an outage one message per second and pair of nodes.
 
 **Cost.** During an outage, a stream without polls that still runs an extended job can get another in its stead. Each such release shrinks the window by one, down to one job.
 
-**Test.** `StoppedPartitionStreamTest`, with expected failures for the open case; [the script](scripts/history/stopped-partition-blocks-stream.py).
+**Test.** `StoppedPartitionStreamTest`; [the script](scripts/history/stopped-partition-blocks-stream.py).

@@ -2,11 +2,18 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Slots;
-import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
-import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.ClusterSettings;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,8 +27,7 @@ class StoppedPartitionStreamTest {
   private static final int STOPPED_SLOT = 0;
   private static final int SERVING_SLOT = Slots.COUNT - 1;
 
-  private final Scenario scenario = new Scenario(1, 3, 2);
-  private final Machine streamGateway = scenario.cluster.getMachine(0);
+  private Scenario scenario = new Scenario(1, 3, 2);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
@@ -45,7 +51,6 @@ class StoppedPartitionStreamTest {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs before the next poll")
   void streamOfAPollingWorkerContinuesAfterAnUnansweredResultThroughAnotherNode() {
     assertStreamOfPollingWorkerContinues(1);
   }
@@ -68,7 +73,6 @@ class StoppedPartitionStreamTest {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs after several polls")
   void pollsForOneJobContinueAfterAnUnansweredResultThroughAnotherNode() {
     assertPollsContinue(1);
   }
@@ -97,11 +101,54 @@ class StoppedPartitionStreamTest {
     assertThat(worker.maxJobs).isEqualTo(1);
   }
 
+  @Test
+  void jobCountsWhileItsWorkerRepeatsTheResultThroughAnotherNode() {
+    StockWorkerModel worker = startWorker(1, Duration.ofMinutes(10));
+    waitForLongestPollPause(worker, 1);
+    deliverJobsAndStopPartition(worker, 1);
+    StockWorkerModel.startInstance(scenario, 0, SERVING_SLOT);
+    Request completion =
+        Requests.addressToSlot(
+            Request.newBuilder()
+                .setCompleteJob(
+                    CompleteJob.newBuilder().setJobKey(worker.receivedJobKeys.getFirst())));
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      List<CallResult> results = new ArrayList<>();
+      StockWorkerModel.callGateway(
+          scenario.cluster.getMachine(1),
+          gateway -> gateway.submitRequest(completion, 20_000, null, results::add));
+      scenario.waitForResult(results);
+    }
+
+    assertThat(worker.receivedJobKeys).hasSize(1);
+    scenario.runForMillis(180_000);
+    assertThat(worker.receivedJobKeys).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void noResultIsAnnouncedAtFeatureLevel4() {
+    scenario =
+        new Scenario(
+            1,
+            ClusterSettings.createDefault(3, 2),
+            FeatureLevels.SUPPORTED.toBuilder().setMax(4).build());
+    List<Envelope> announcements = new ArrayList<>();
+    scenario.dropMessages(
+        envelope -> envelope.hasUnansweredResults() && announcements.add(envelope));
+    StockWorkerModel worker = startWorker(1, Duration.ofSeconds(1));
+    deliverJobsAndStopPartition(worker, 1);
+
+    scenario.runForMillis(15_000);
+
+    assertThat(announcements).isEmpty();
+  }
+
   private StockWorkerModel startWorker(int resultNodeId, Duration handlerTime) {
     StockWorkerModel worker =
         new StockWorkerModel(
             scenario, scenario.cluster.getMachine(resultNodeId), JOB_TIMEOUT, handlerTime);
-    worker.openStream(() -> streamGateway);
+    worker.openStream(() -> scenario.cluster.getMachine(0));
     scenario.runForMillis(4_000);
     return worker;
   }

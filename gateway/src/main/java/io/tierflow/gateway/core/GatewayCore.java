@@ -15,7 +15,9 @@ import io.tierflow.gateway.jobs.JobHost;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.JobSettings;
+import io.tierflow.gateway.jobs.PartitionLink;
 import io.tierflow.gateway.jobs.PollRequest;
+import io.tierflow.gateway.jobs.ResultAnnouncer;
 import io.tierflow.gateway.placement.InstancePlacement;
 import io.tierflow.gateway.query.HitConfirmation;
 import io.tierflow.gateway.query.InstanceQueries;
@@ -34,6 +36,7 @@ import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.protocol.schema.UnansweredResults;
 import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;
@@ -59,6 +62,7 @@ public final class GatewayCore {
   private BooleanSupplier hasLease = () -> false;
   private volatile ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
   private final JobBroker jobs;
+  private final ResultAnnouncer resultAnnouncer;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
   /** The version that the router has, which may be ahead of {@link #metadata}. */
@@ -71,9 +75,11 @@ public final class GatewayCore {
     listings = new RecordListings(context, router);
     instanceQueries = new InstanceQueries(context, router, listings);
     resultWaits = new ResultWaits(context, router);
+    JobHost jobHost = new JobRouting(context, router, loopContext, this::getRoutingMetadata);
+    resultAnnouncer = new ResultAnnouncer(jobHost);
     jobs =
         new JobBroker(
-            new JobRouting(context, router),
+            jobHost,
             new JobSettings(
                 settings.maxJobsPerStream(),
                 settings.maxWorkers(),
@@ -106,6 +112,10 @@ public final class GatewayCore {
       router.handleResponses(fromNodeId, batch);
       jobs.handleEvents(batch);
     }
+  }
+
+  public void onUnansweredResults(UnansweredResults results) {
+    results.getJobKeysList().forEach(jobs::recordAnnouncedResult);
   }
 
   public void onLeaderHint(LeaderHint hint) {
@@ -171,17 +181,20 @@ public final class GatewayCore {
 
   /** Returns {@code callback}, extended to free the lease that {@code request} ends. */
   private ResultCallback trackJobEnd(Request request, ResultCallback callback) {
-    Consumer<JobHost.CommandResult> tracker =
-        request.hasCompleteJob() || request.hasFailJob() || request.hasThrowError()
-            ? jobs.trackJobEnd(request, Requests.getTargetKey(request))
-            : null;
-    if (tracker == null) {
+    if (!request.hasCompleteJob() && !request.hasFailJob() && !request.hasThrowError()) {
       return callback;
     }
-    return result -> {
-      tracker.accept(JobRouting.translateResult(result));
-      callback.accept(result);
-    };
+    long jobKey = Requests.getTargetKey(request);
+    Consumer<JobHost.CommandResult> deliveryTracker = jobs.trackJobEnd(request, jobKey);
+    Consumer<JobHost.CommandResult> tracker =
+        deliveryTracker == null ? resultAnnouncer.trackResult(jobKey) : deliveryTracker;
+    ResultCallback tracked =
+        result -> {
+          tracker.accept(JobRouting.translateResult(result));
+          callback.accept(result);
+        };
+    // The result of a delivery frees its lease, so it outlasts its client's cancellation.
+    return deliveryTracker == null ? callback.deriveCallback(tracked) : tracked;
   }
 
   /** Submits a creation, and answers when the instance has ended or the timeout has expired. */
@@ -347,7 +360,9 @@ public final class GatewayCore {
   }
 
   private void handleLinkChange(PartitionChannel channel) {
-    jobs.handleLinkChange(new JobRouting.ChannelLink(context, channel));
+    PartitionLink link = new JobRouting.ChannelLink(context, channel);
+    jobs.handleLinkChange(link);
+    resultAnnouncer.handleLinkChange(link);
   }
 
   private void flushRequests() {

@@ -9,17 +9,28 @@ import io.tierflow.gateway.routing.DeadlineTimer;
 import io.tierflow.gateway.routing.PartitionChannel;
 import io.tierflow.gateway.routing.RequestRouter;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UnansweredResults;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.LoopContext;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Connects job delivery to the core's loop, router and partition channels. */
 final class JobRouting implements JobHost {
   private final CoreContext context;
   private final RequestRouter router;
+  private final LoopContext node;
+  private final Supplier<Metadata> metadata;
 
-  JobRouting(CoreContext context, RequestRouter router) {
+  JobRouting(
+      CoreContext context, RequestRouter router, LoopContext node, Supplier<Metadata> metadata) {
+    this.node = node;
+    this.metadata = metadata;
     this.context = context;
     this.router = router;
   }
@@ -61,6 +72,16 @@ final class JobRouting implements JobHost {
   @Override
   public void deferCallback(Runnable callback) {
     context.deferCallback(callback);
+  }
+
+  @Override
+  public void sendToOtherGateways(UnansweredResults results) {
+    Envelope envelope = Envelope.newBuilder().setUnansweredResults(results).build();
+    for (Member member : metadata.get().getMembersList()) {
+      if (member.getNodeId() != node.nodeId()) {
+        node.network().send(member.getNodeId(), envelope);
+      }
+    }
   }
 
   @Override

@@ -151,6 +151,17 @@ final class Deliveries {
     scheduleCheck(delivery);
   }
 
+  /**
+   * The worker may hold the job until the {@link ResultAnnouncer} would report its next attempt.
+   */
+  void recordAnnouncedResult(long jobKey) {
+    Delivery delivery = findDelivery(jobKey);
+    if (delivery != null) {
+      delivery.hasResult = true;
+      delivery.unansweredSinceNanos = host.getNanos() + 2 * ResultAnnouncer.INTERVAL_NANOS;
+    }
+  }
+
   /** The partition has said that {@code lease} has ended. */
   void endLease(Lease lease) {
     ledger.removeLease(lease);

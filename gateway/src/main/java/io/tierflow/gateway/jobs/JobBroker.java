@@ -490,6 +490,10 @@ public final class JobBroker {
     };
   }
 
+  public void recordAnnouncedResult(long jobKey) {
+    deliveries.recordAnnouncedResult(jobKey);
+  }
+
   /** Computes the demands that are sent with the next request batches. */
   public void prepareDemands() {
     if (!needsUpdate) {

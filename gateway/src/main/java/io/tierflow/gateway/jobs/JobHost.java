@@ -1,6 +1,7 @@
 package io.tierflow.gateway.jobs;
 
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UnansweredResults;
 import io.tierflow.runtime.EventLoop;
 import java.util.function.Consumer;
 
@@ -36,6 +37,8 @@ public interface JobHost {
 
   /** Runs {@code callback} in a later task, so that it may call the core again. Keeps the order. */
   void deferCallback(Runnable callback);
+
+  void sendToOtherGateways(UnansweredResults results);
 
   /** Sends a job command that overload control may refuse. */
   void submitCommand(Request.Builder command, long timeoutMillis, Consumer<CommandResult> callback);

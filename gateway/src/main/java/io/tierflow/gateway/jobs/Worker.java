@@ -49,7 +49,7 @@ abstract class Worker implements JobHandle {
 
   /**
    * Returns whether a job may stop using capacity without its partition's answer. {@code hasResult}
-   * is true if the worker has sent a result for the job through this gateway.
+   * is true if the worker has sent a result for the job through any gateway.
    */
   boolean permitsUnconfirmedJobEnd(boolean hasResult) {
     return false;

@@ -347,6 +347,7 @@ public final class NodeCore implements Network.Listener {
               local -> answerStatusQuery(fromNodeId, envelope.getStatusQuery(), local));
       case NODE_STATUS -> onNodeStatus(envelope.getNodeStatus());
       case RELOCATE_WORKERS -> gateway.relocateWorkers(envelope.getRelocateWorkers());
+      case UNANSWERED_RESULTS -> gateway.onUnansweredResults(envelope.getUnansweredResults());
       case LINK_REPORT, RELAYED, PROCESS_CHECK, BODY_NOT_SET -> {}
     }
   }
