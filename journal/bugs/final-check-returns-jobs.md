@@ -9,6 +9,8 @@
 **Fix.** Every poll can be answered with jobs until its final check ends, as a short one already could. The stock clients wait longer than that: the Java client for 1 s over REST, and a gRPC deadline bounds the check.
 The check itself stays, because without it 5% of the polls in a slow resize denied an existing job.
 
+With the script, such a worker now gets 15 or 16 jobs, and one with 499 ms gets 16. Up to 5 further polls are still refused without a job.
+
 **Cost.** A client that stops reading at its `requestTimeout` without closing the call leaves a job of those 700 ms waiting for its timeout. The claim of a long poll with an `idempotency-key` lasts 700 ms longer.
 
 **Test.** `LatePollAnswerTest`. As a passing test it must not depend on the machine's speed, so it skips an attempt that outlasts the final check as well.
