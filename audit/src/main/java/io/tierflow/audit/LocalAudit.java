@@ -105,6 +105,7 @@ final class LocalAudit implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    options.filtersBatchesByVariable = nextLauncher == null;
     Path clusterDirectory = options.outputDirectory.resolve("cluster");
     if (nodeCount < 3 || Files.exists(clusterDirectory)) {
       throw new IllegalArgumentException(

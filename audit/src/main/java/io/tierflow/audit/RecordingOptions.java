@@ -58,6 +58,9 @@ final class RecordingOptions {
       description = "Time for all instances to end after the load. Default: ${DEFAULT-VALUE}.")
   Duration drainTimeout = Duration.ZERO;
 
+  /** Requires a cluster that is not in an upgrade from feature level 4. */
+  boolean filtersBatchesByVariable;
+
   RecorderSettings createSettings(List<String> addresses, List<String> duplicateAddresses) {
     if (messagesPerSecond <= 0 || racesPerSecond <= 0 || workerCount < 1) {
       throw new IllegalArgumentException("--rate, --race-rate and --workers must be positive");
@@ -69,6 +72,7 @@ final class RecordingOptions {
         racesPerSecond,
         tasksPerSecond,
         repairPercent,
+        filtersBatchesByVariable,
         workerCount,
         jobTimeout,
         drainTimeout);

@@ -197,14 +197,18 @@ public final class FaultInjector {
     cluster.startNode(otherId);
     Predicate<ClusterStatus> isSettledExceptForCut =
         status -> status.omitLinkProblem(victimId, otherId).isSettled();
-    changePartitionCount(waitUnderBackgroundDelays(isSettledExceptForCut));
-    waitUnderBackgroundDelays(isSettledExceptForCut);
+    // Two background delays on the relayed path can degrade a node, which must stop no work.
+    Predicate<ClusterStatus> isSettledUnderDelays =
+        status -> isSettledExceptForCut.test(status.omitDegradedNodes());
+    changePartitionCount(waitUntil(isSettledUnderDelays));
+    waitUntil(isSettledUnderDelays);
     if (!recorder.awaitProgress(CUT_PROGRESS_TIMEOUT)
         || !recorder.awaitDeployment(CUT_PROGRESS_TIMEOUT)) {
       faultLog.addRecoveryFailure(
           "a probe or a deployment took over %s while the link between nodes %d and %d was cut"
               .formatted(CUT_PROGRESS_TIMEOUT, victimId, otherId));
     }
+    waitUnderBackgroundDelays(isSettledExceptForCut);
     cluster.getLinks().healLinks();
   }
 

@@ -70,8 +70,13 @@ final class BatchDriver {
 
   private Event createBatch(Step type) {
     Event.Builder template = Event.newBuilder().setKind(Kind.CREATE_BATCH).setStep(type);
+    Map.Entry<String, ?> caseCondition =
+        session.settings.filtersBatchesByVariable()
+            ? Map.entry(
+                "variables", List.of(Map.of("name", "caseId", "value", String.valueOf(caseId))))
+            : Map.entry("businessId", "case-" + caseId);
     Map<String, ?> filter =
-        Map.of("processDefinitionId", "batch-" + session.runId, "businessId", "case-" + caseId);
+        Map.ofEntries(Map.entry("processDefinitionId", "batch-" + session.runId), caseCondition);
     return switch (type) {
       case BATCH_MODIFY ->
           executeCommand(

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * @param duplicateAddresses gRPC addresses at which duplicates of nodes run at times
  * @param tasksPerSecond may be 0
  * @param repairPercent the share of ledger messages that race with a modification or migration
+ * @param filtersBatchesByVariable false selects the instances of a batch by their business id
  * @param drainTimeout how long instances may take to end once the load stops
  */
 public record RecorderSettings(
@@ -18,6 +19,7 @@ public record RecorderSettings(
     double racesPerSecond,
     double tasksPerSecond,
     double repairPercent,
+    boolean filtersBatchesByVariable,
     int workerCount,
     Duration jobTimeout,
     Duration drainTimeout) {
