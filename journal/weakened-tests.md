@@ -15,5 +15,24 @@
 | `OutageOperator` | It also confirms disks beside a leader without a quorum, and overrides the refusal of a moved disk | Kept. The guarantees prescribe both. It overrides only that message, and only for a disk that has moved, so any other refusal fails the run |
 | `RecoveryCommandTest`, a confirmed copy whose only witness is down | The expected failure was deleted | `OperatorErrorTest.confirmationOfARestoredDiskLosesNoWrite` expects the loss itself |
 | `SurvivorTimeTest.jumpOfTheClockSourceAddsNoTime` | A second replica beside the only voter | `jumpOfTheOnlyVotersClockSourceAddsNoTime` has the original case as an expected failure |
-| The script for a lost voter beside a demoted replica | Five nodes instead of three | `RecoveryCommandTest.demotedReplicaRestoresTheQuorum` has the three nodes as an expected failure. The same wait now serves the faults that cut one link: a run failed there, because two delays on the relayed path added 54 ms |
+| The script for a lost voter beside a demoted replica | Five nodes instead of three | `RecoveryCommandTest.demotedReplicaRestoresTheQuorum` has the three nodes as an expected failure |
 | The published audit | Three runs at 300 messages/s and 5 races/s or less, with the faults split | One run at the defaults, 500 and 15, with all faults that its cluster permits |
+| `TimerOrderTest`, a message without a TTL before an overdue timer | The expected failure asserted the miss, and passed | It asserts the delivery again, and passes after [a fix](bugs/message-without-ttl-misses-overdue-timer.md). `AnnouncedWaitTest` has the remaining case as an expected failure |
+| `DelayedDeliveryTest.waitBesideAJoinBeginsAtItsOwnMessage` | The wait missed the message with a TTL of 4 s | It takes that message again |
+| `LongCycleTest`, `LongRunTest` | 50,000 repetitions instead of a million, and an endless loop takes only a cancellation | Kept. No rule can tell whether a cycle ends, so one beyond `cycle-work-limit` raises an incident by design |
+| `InclusiveJoinTest`, `RandomJoinTest` | Joins that wait for each other raise incidents | Kept. BPMN 2.0 fires neither join, and the old tests asserted a guess |
+| `SimulatedWorker` | Small polls get another name while a run must progress | Kept while they block a stream of their name. `StreamingWorkerSimulationTest.smallPollerSharesABacklogWithAStreamOfItsName` is an expected failure for that |
+| The `chaos` scenario `resize` | A killed node restarts although new partitions have no leader | Kept. On three nodes their first election needs that node, so the old wait could not end |
+
+## Changes since 0.4.0
+
+A second model read each later change of an existing test, checker or workload. These needed a decision.
+
+| Test | Change | Decision |
+| --- | --- | --- |
+| The audit's cut of one link | A run never became healthy, because two background delays on the relayed path added 54 ms and degraded a node. The delays then ended before the resize and the check of progress | The old wait was wrong, but the workload need not change. The delays now last through both, and end only for a final wait without a degraded node |
+| The audit's batches | They selected by business id, because feature level 4 refuses a filter on variables. No run checked that filter any more | `audit local` filters by variable again, except with `--next-tierflow` |
+| `ReplacementTest`, a change without an announcement | It required the new replica's election, and now forbids it | As strict. That election is the defect; the invariant of one leader per term and the announced case's assertions remain |
+| `RandomStoreFaultTest`, damage to an existing object | A promotion need not end if a log object is damaged and no backup is left | It applies only to the new seeds, and `StandbyDamageTest` has that case as an expected failure |
+| `DefaultStateFilesTest`, the end of a drill | The production export now writes during the drill | The old sequence can also be a return, so an export to a pipe or a new file refuses it, which a new test requires. For an export to its former file, the old sequence is tested again |
+| `IndexContract.listItems` | It allows partial results | As strict. The comparison with the model is unchanged, and new tests require the refusals |

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -440,10 +441,36 @@ class InclusiveJoinTest extends EngineFixture {
     assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.INCIDENT);
   }
 
-  /** Parallel joins leave the state that the inclusive joins of releases 0.1.0 and 0.2.0 left. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void variableUpdateRaisesTheIncidentsOfAStoredDeadlock(boolean isInSubProcess) {
+    long key = loadStoredDeadlock(isInSubProcess);
+    assertThat(client.getActiveElementIds(key)).doesNotContain("left");
+
+    client.setVariables(
+        isInSubProcess
+            ? client.queryInstance(key).getInstance().getActiveElements(0).getElementInstanceKey()
+            : key,
+        "{'continues':false}");
+    client.resolveIncident(getIncidentKeys(key).get("leftJoin"));
+
+    Stream.of("left", "right").forEach(type -> client.completeJob(type, "{}"));
+    assertThat(client.isRunning(key)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(message = "incidents without an update")
+  void storedDeadlockRaisesItsIncidentsWithoutAnUpdate() {
+    long key = loadStoredDeadlock(false);
+
+    cluster.advanceTime(MessageClient.HOUR_MILLIS);
+    cluster.runFor(1_000);
+
+    assertThat(getIncidentKeys(key)).as("incidents without an update").containsKey("leftJoin");
+  }
+
+  /** Parallel joins leave the state that the inclusive joins of releases 0.1.0 and 0.2.0 left. */
+  private long loadStoredDeadlock(boolean isInSubProcess) {
     String joins = SYMMETRIC_JOINS;
     String subProcess =
         connectItems(createNode("startEvent", "outer"), createNode("subProcess", "scope", joins));
@@ -461,17 +488,7 @@ class InclusiveJoinTest extends EngineFixture {
     cluster.nextCounter = oldCluster.nextCounter;
     cluster.runFor(1_000);
     restartPartitions();
-    assertThat(client.getActiveElementIds(key)).doesNotContain("left");
-
-    client.setVariables(
-        isInSubProcess
-            ? client.queryInstance(key).getInstance().getActiveElements(0).getElementInstanceKey()
-            : key,
-        "{'continues':false}");
-    client.resolveIncident(getIncidentKeys(key).get("leftJoin"));
-
-    Stream.of("left", "right").forEach(type -> client.completeJob(type, "{}"));
-    assertThat(client.isRunning(key)).isFalse();
+    return key;
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DefaultStateFilesTest {
   private final Map<Long, List<Cursor>> cutsByCluster = new HashMap<>();
@@ -80,6 +82,18 @@ class DefaultStateFilesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"b:1", "c:1"})
+  void exportToAFileIgnoresADrillDuringWhichItWasStopped(String address) throws IOException {
+    Path output = Path.of("events");
+    writeCursor(selectFile("a:1", output, createCluster(1)), 1, 90);
+    writeCursor(selectFile("b:1", Path.of("drill"), createRestoredCluster(2, 1, 10)), 2, 200);
+
+    Path file = selectFile(address, output, createRestoredCluster(3, 1, 80));
+
+    assertThat(StateFile.readCursor(file).getClusterId()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
   @CsvSource({"a:1, ", "b:1, events"})
   void returnToTheSourceContinuesTheFileOfTheAbandonedCluster(
       String restoredAddress, @Nullable Path output) throws IOException {
@@ -126,6 +140,18 @@ class DefaultStateFilesTest {
     writeCursor(drill, 2, 200);
 
     assertThat(StateFile.readCursor(selectFile("a:1", createCluster(1))).getClusterId())
+        .isEqualTo(1);
+  }
+
+  /** These are also the runs of a return to the source, which needs the other file. */
+  @Test
+  @ExpectedFailure(message = "cluster of the cursor after the drill")
+  void pipeThatIsStoppedDuringADrillWithTheSameAddressIgnoresIt() throws IOException {
+    writeCursor(selectFile("a:1", createCluster(1)), 1, 90);
+    writeCursor(selectFile("a:1", createRestoredCluster(2, 1, 10)), 2, 200);
+
+    assertThat(StateFile.readCursor(selectFile("a:1", createCluster(1))).getClusterId())
+        .as("cluster of the cursor after the drill")
         .isEqualTo(1);
   }
 

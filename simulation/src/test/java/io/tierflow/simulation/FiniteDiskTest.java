@@ -3,11 +3,15 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.runtime.testing.SimulatedStateStorage;
 import io.tierflow.simulation.cluster.ClusterSettings;
@@ -17,6 +21,7 @@ import io.tierflow.simulation.workload.Commands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +119,46 @@ class FiniteDiskTest {
         Scenario.TIMEOUT);
     scenario.waitForConvergence();
     verifyRegisters(scenario);
+  }
+
+  /** A nearly full disk refuses new work, but no result of a job. */
+  @Test
+  @ExpectedFailure(message = "The stores exceed the disk's capacity")
+  void resultsOfJobsDoNotFillANearlyFullDisk() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine gateway = scenario.getLeader(1);
+    List<Long> jobKeys = Stream.generate(() -> createJob(scenario)).limit(40).toList();
+    for (Machine machine : scenario.cluster.getMachines()) {
+      SimulatedStateStorage state = machine.getDisk().getState();
+      state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES * 3 / 4);
+    }
+    scenario.runForMillis(3_000);
+
+    for (long jobKey : jobKeys) {
+      ObjectNode variables =
+          Commands.createVariables("").put("receipt", Padding.createText(jobKey, PADDING_BYTES));
+      Request.Builder completion = Commands.completeJob(jobKey, 0);
+      completion
+          .getCompleteJobBuilder()
+          .setVariables(ByteString.copyFromUtf8(variables.toString()));
+      scenario.callGateway(gateway, completion);
+      scenario.runForMillis(500);
+    }
+
+    assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
+  }
+
+  private static long createJob(Scenario scenario) {
+    CallResult creation = scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0));
+    Request.Builder query =
+        Commands.getInstance(creation.response().getInstance().getInstanceKey());
+    return scenario
+        .callGateway(scenario.getLeader(1), query)
+        .response()
+        .getInstance()
+        .getActiveElementsList()
+        .getLast()
+        .getJobKey();
   }
 
   private Scenario startFilledCluster(int nodeCount, int partitionCount, int usedPercent) {

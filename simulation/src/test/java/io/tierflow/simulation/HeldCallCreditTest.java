@@ -7,6 +7,8 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
@@ -25,8 +27,11 @@ class HeldCallCreditTest {
   private static final int STEP_COUNT = 300;
   private static final int STEP_MILLIS = 20;
   private static final String REFUSALS = "refusals of calls that need only the healthy partition";
+  private static final String OVERLOAD_OUTCOMES =
+      "outcomes of the calls to the overloaded partition";
 
   private final Scenario scenario = new Scenario(1, 3, 3);
+  private long busyUntilNanos;
 
   @Test
   void healthyPartitionServesCallsBesideHeldOnes() {
@@ -38,22 +43,73 @@ class HeldCallCreditTest {
     assertIndependentCallsSucceed(1_000);
   }
 
+  @Test
+  void overloadBetweenPartitionsIsRefused() {
+    assertOverloadIsRefused(false);
+  }
+
+  @Test
+  @ExpectedFailure(message = OVERLOAD_OUTCOMES)
+  void overloadBetweenPartitionsIsRefusedBesideAnUnreachableOne() {
+    assertOverloadIsRefused(true);
+  }
+
+  /** The overloaded partition serves 200 commands a second, and 400 calls a second need one. */
+  private void assertOverloadIsRefused(boolean hasUnreachablePartition) {
+    scenario.submitOperation(Commands.deployModels(List.of("forking"), "").toBuilder());
+    scenario.runForMillis(1_000);
+    if (hasUnreachablePartition) {
+      scenario.dropMessages(
+          envelope -> envelope.getSlotCommands().getPartitionId() == UNREACHABLE_PARTITION_ID);
+    }
+    submitCall(createHeldCreation(UNREACHABLE_PARTITION_ID).setSlot(101), new ArrayList<>());
+    scenario.network.addFilter((_, _, envelope) ->
+        envelope.getSlotCommands().getPartitionId() == OVERLOADED_PARTITION_ID
+            ? enqueueCommands(envelope.getSlotCommands().getCommandsCount())
+            : SimulatedNetwork.Filter.PASS);
+    Request.Builder creation = createHeldCreation(OVERLOADED_PARTITION_ID);
+    List<CallResult> results = new ArrayList<>();
+
+    for (int step = 0; step < 2 * STEP_COUNT; step++) {
+      reportQueueDelay((int) (enqueueCommands(0) / 1_000_000));
+      for (int index = 0; index < 8; index++) {
+        submitCall(creation.setSlot(1 + (8 * step + index) % 100), results);
+      }
+      scenario.runForMillis(STEP_MILLIS);
+    }
+    scenario.runForMillis(11_000);
+
+    assertThat(results.stream().map(CallResult::outcome).distinct())
+        .as(OVERLOAD_OUTCOMES)
+        .containsOnly(Outcome.OK, Outcome.OVERLOADED);
+  }
+
+  /** Returns the nanoseconds until the overloaded partition has served its queue. */
+  private long enqueueCommands(int commandCount) {
+    long nowNanos = scenario.scheduler.getNowNanos();
+    busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + commandCount * 5_000_000L;
+    return busyUntilNanos - nowNanos;
+  }
+
+  /** Returns a creation whose instance waits for a key of the partition. */
+  private static Request.Builder createHeldCreation(int partitionId) {
+    // The slots are divided into three contiguous ranges, in the order of the partition IDs.
+    String remoteKey =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "key" + index)
+            .filter(key -> 1 + Slots.getSlotOfCorrelationKey(key) * 3 / Slots.COUNT == partitionId)
+            .findFirst()
+            .orElseThrow();
+    return Commands.createInstance(
+        "forking", Commands.createVariables("").put("leftKey", remoteKey));
+  }
+
   private void assertIndependentCallsSucceed(int queueDelayMillis) {
     scenario.submitOperation(Commands.deployModels(List.of("forking"), "").toBuilder());
     scenario.runForMillis(1_000);
     scenario.dropMessages(
         envelope -> envelope.getSlotCommands().getPartitionId() == UNREACHABLE_PARTITION_ID);
-    // The slots are divided into three contiguous ranges, in the order of the partition IDs.
-    String remoteKey =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> "key" + index)
-            .filter(key ->
-                1 + Slots.getSlotOfCorrelationKey(key) * 3 / Slots.COUNT
-                    == UNREACHABLE_PARTITION_ID)
-            .findFirst()
-            .orElseThrow();
-    Request.Builder heldCreation =
-        Commands.createInstance("forking", Commands.createVariables("").put("leftKey", remoteKey));
+    Request.Builder heldCreation = createHeldCreation(UNREACHABLE_PARTITION_ID);
     List<CallResult> heldResults = new ArrayList<>();
     List<CallResult> independentResults = new ArrayList<>();
 

@@ -49,6 +49,10 @@ class StoreCompactorTest {
   @BeforeEach
   void createStore() {
     RocksStateStorage.create(directory, SETTINGS).close();
+    openStore();
+  }
+
+  private void openStore() {
     storage =
         new RocksStateStorage(
             DatabaseOpener.openDatabase(directory, new RocksOptions(SETTINGS, true)),
@@ -101,11 +105,26 @@ class StoreCompactorTest {
   /** The counts of the tables would give each deleted record the mean size of all records. */
   @Test
   void deletionOfLargeRecordsAmongManySmallOnesStartsACompaction() {
+    assertLargeDeletionsStartACompaction(false);
+  }
+
+  /** The size of the deleted records is only in memory. */
+  @Test
+  @ExpectedFailure(message = "the compaction after the deletions")
+  void deletionOfLargeRecordsBeforeARestartStartsACompaction() {
+    assertLargeDeletionsStartACompaction(true);
+  }
+
+  private void assertLargeDeletionsStartACompaction(boolean isRestarted) {
     putRecords(store, range(0, 100), 0, 100_000);
     putRecords(store, range(100, 1000), 0, 20);
     store.flush();
     deleteRecords(store, range(0, 100));
     store.flush();
+    if (isRestarted) {
+      storage.close();
+      openStore();
+    }
 
     compactor.checkGarbage(AMPLE_TOLERATED_FRACTION);
 
