@@ -132,6 +132,37 @@ class KeyOrderLimitTest extends EngineFixture {
   }
 
   @Test
+  void itemsTakeTheirBufferedMessagesConcurrently() {
+    assertItemsNeedFewRoundTrips("");
+  }
+
+  @Test
+  @ExpectedFailure(message = "time for the buffered messages of the items")
+  void itemsWithACompletionConditionTakeTheirBufferedMessagesConcurrently() {
+    assertItemsNeedFewRoundTrips("=false");
+  }
+
+  /** One at a time, the 100 items would take a round trip of 20 ms each. */
+  private void assertItemsNeedFewRoundTrips(String condition) {
+    String loop = createLoop(false, "", condition);
+    deployWithScanKey(
+        "=string(item)",
+        connectItems(START, createNode("receiveTask", "receive messageRef='scan'", loop)));
+    for (int item = 0; item < 100; item++) {
+      client.publishMessage("scan", Integer.toString(item), MessageClient.HOUR_MILLIS, "{}");
+      cluster.nowMillis++;
+    }
+    cluster.minDelayMillis = 10;
+    long startMillis = cluster.nowMillis;
+
+    client.createInstance(PROCESS, "k", "{'items':" + formatRange(100) + "}");
+
+    assertThat(cluster.nowMillis - startMillis)
+        .as("time for the buffered messages of the items")
+        .isLessThan(1_000);
+  }
+
+  @Test
   void lateMessagesOfManyWaitsForOneKeyNeedNoResend() {
     assertThat(measureLateMessages("remote")).isLessThan(10_000);
   }

@@ -321,6 +321,32 @@ class ArbiterTest {
     assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
   }
 
+  @Test
+  void voterRebootsWithoutTheControlGroupOnceTheDemotedReplicaAnswers() {
+    rebootWithoutControlGroup(true);
+  }
+
+  /** Only the control group or the demoted replica can rule out a takeover. */
+  @Test
+  @ExpectedFailure(message = "admission without the control group")
+  void voterRebootsWithoutTheControlGroupBesideADemotedReplicaThatStaysDown() {
+    rebootWithoutControlGroup(false);
+  }
+
+  private void rebootWithoutControlGroup(boolean startsDemotedReplica) {
+    startWithDemotedC();
+    filters.dropMessages(message -> message.getGroupId() == Scenario.CONTROL_GROUP_ID);
+    scenario.runForMillis(3_000);
+
+    rebootMachine(nodeB);
+    if (startsDemotedReplica) {
+      nodeC.start();
+    }
+    scenario.runForMillis(3 * RECOVERY_LIMIT.toMillis());
+
+    assertThat(getReplica(nodeB).admitted()).as("admission without the control group").isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"4,false,3", "5,false,2", "5,true,3"})
   void onlyAFailureThatTheArbiterCoversIsDemotedEarly(
