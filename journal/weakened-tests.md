@@ -36,3 +36,4 @@ A second model read each later change of an existing test, checker or workload. 
 | `RandomStoreFaultTest`, damage to an existing object | A promotion need not end if a log object is damaged and no backup is left | It applies only to the new seeds, and `StandbyDamageTest` has that case as an expected failure |
 | `DefaultStateFilesTest`, the end of a drill | The production export now writes during the drill | The old sequence can also be a return, so an export to a pipe or a new file refuses it, which a new test requires. For an export to its former file, the old sequence is tested again |
 | `IndexContract.listItems` | It allows partial results | As strict. The comparison with the model is unchanged, and new tests require the refusals |
+| `LatePollAnswerTest` | It ignored each attempt that outlasted the final check, so it could pass without an assertion | It repeats such attempts, and fails if none was checked |

@@ -20,7 +20,8 @@ class LatePollAnswerTest {
   void longPollDeliversAJobDuringItsFinalCheck() throws Exception {
     try (ServerFixture fixture = new ServerFixture();
         HttpClient http = HttpClient.newHttpClient()) {
-      for (int attempt = 0; attempt < 10; attempt++) {
+      int checkedCount = 0;
+      for (int attempt = 0; attempt < 60 && checkedCount < 10; attempt++) {
         HttpRequest keyed =
             IdempotentPollExpiryTest.createPoll(fixture.server.getHttpPort(), "key", 60_000, 500);
         HttpRequest poll =
@@ -43,8 +44,10 @@ class LatePollAnswerTest {
         if (System.nanoTime() - startNanos
             < MILLISECONDS.toNanos(500 + PollRequest.FINAL_CHECK_MILLIS)) {
           assertThat(body).contains("jobKey");
+          checkedCount++;
         }
       }
+      assertThat(checkedCount).as("attempts that ended within the final check").isPositive();
     }
   }
 }

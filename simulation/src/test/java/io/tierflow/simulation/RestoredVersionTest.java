@@ -6,10 +6,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.Restore;
 import io.tierflow.runtime.testing.ExpectedFailure;
-import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
-import io.tierflow.simulation.cluster.Machine;
-import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
@@ -47,14 +44,7 @@ class RestoredVersionTest {
   }
 
   private long restoreAndCreateKeyCounter(Backup backup, Duration clockError) {
-    SimulatedCluster target = backups.replaceCluster(ClusterSettings.createDefault(3, 1));
-    target.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
-    target
-        .getMachines()
-        .forEach(machine -> machine.getClock().setSkewMillis(clockError.toMillis()));
-    target.getMachines().forEach(machine -> machine.getClock().setSynchronized(true));
-    target.getMachines().forEach(Machine::start);
-    target.runFor(Duration.ofSeconds(5));
+    backups.replaceCluster(ClusterSettings.createDefault(3, 1), clockError);
     backups.waitForPhase(backups.startRestore(backup.getId()), Restore.Phase.LOADED);
     backups.finishRestore(backup);
     return Keys.getCounter(
