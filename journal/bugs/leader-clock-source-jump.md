@@ -9,6 +9,19 @@
 - **Cost.** After a stall of more than 2 s, a partition waits for its voters' next heartbeats. If they do not confirm the gap, it waits 2.5 s.
   Beside a slow clock and a stopped voter, such a stall no longer counts toward durations.
 - **Limit.** A jump of up to 2 s still counts, as does any jump on a partition's only voter.
+- **Attempts at smaller jumps,** both built in the simulator and not kept. The table has the time at which a timer of 10 s fired, on 3 nodes.
+
+  | Jump, and when | Today | A: the leader's clock counts only up to the samples' upper bound | B: A, and a wait of 250 ms after each gap of over 200 ms |
+  | --- | --- | --- | --- |
+  | 900 ms at 1 s | 9.11 s | 10.01 s | 10.02 s |
+  | 900 ms at 9.4 s | 9.41 s | 9.41 s | 10.02 s |
+  | 1,900 ms at 8.4 s | 8.41 s | 8.41 s | 10.02 s |
+  | 150 ms at 9.9 s | not run | not run | 9.91 s |
+
+  A passes the test that is expected to fail, and the other tests of clocks. But it moves the error: the upper bound grows with the round trip, so under a leader that is steadily ahead, each slow link advances the time.
+  That was about 200 ms for a delay of 200 ms, inferred from the responses' times. A steady lead does no harm today. B only lowers the threshold, and lengthens every stall of an overloaded leader.
+  Until its next sample, a leader reads the same clocks after a jump as after a pause, so no threshold closes this: that takes a round trip before each timer.
+  Not tried: continue by the monotonic clock, and only clamp that to the samples' two bounds. It should have A's gain without its error.
 - **Test.** `ClockErrorTest.stepOfTheLeadersClockSourceShortensNoDuration`.
 - **A changed test.** `RecoveryTest.leaderThatIsDeposedDuringItsEngineStartRunsNoEngine` requires that one of its 13 stalls, after 0 to 3 ms, follows an engine's start.
   Starts take 1.4 to 3.5 ms, so that held by chance, and ended with the new order of events. It keeps those stalls and adds 8 more, up to 5 ms.

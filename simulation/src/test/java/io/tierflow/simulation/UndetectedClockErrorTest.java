@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clock errors that look like elapsed time must not fire a timer early. */
 @Tag("simulation")
@@ -84,7 +86,6 @@ class UndetectedClockErrorTest extends TimeTestBase {
   }
 
   @Test
-  @ExpectedFailure(message = WAITS)
   void moveToAPartitionWhoseClocksAreSlightlyAheadShortensNoDuration() {
     scenario = new Scenario(1, ClusterSettings.createDefault(2, 2).withReplicationFactor(1));
     scenario.cluster.tolerateClockError(ERROR);
@@ -98,6 +99,26 @@ class UndetectedClockErrorTest extends TimeTestBase {
 
     assertThat(scenario.cluster.getActiveGroups()).hasSize(2);
     assertTimersWait(timers, "delay");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1_800})
+  void movedTimersFireOnTimeDespiteTheTargetsLead(int leadMillis) {
+    scenario = new Scenario(1, ClusterSettings.createDefault(2, 2).withReplicationFactor(1));
+    scenario.cluster.tolerateClockError(ERROR);
+    scenario.getLeader(1).getClock().stepClockSource(leadMillis);
+    scenario.runForMillis(5_000);
+    long startMillis = getTrueMillis();
+    List<Long> timers = createTimers(Duration.ofSeconds(30), Duration.ofDays(1));
+
+    scenario.startResize(1);
+    runUntilMillis(startMillis + 29_800);
+
+    assertThat(scenario.cluster.getNewestMetadata().getSlotMapList())
+        .allMatch(range -> range.getPartitionId() == 1);
+    assertTimersWait(timers, "delay");
+    runUntilMillis(startMillis + 30_500);
+    assertElement(timers, "due");
   }
 
   private void startCluster(int nodeCount) {

@@ -39,6 +39,12 @@ public final class PartitionClock {
   /** Times that differ by at most this are the same time, as read from clocks that agree. */
   static final long TOLERANCE_MILLIS = 2 * AGREEMENT_MILLIS;
 
+  /**
+   * A slot's time may skip this much. Synchronized clocks differ by less, and so leave no offsets,
+   * which responses carry and for which date timers are reviewed.
+   */
+  private static final long MAX_SKIPPED_MILLIS = 100;
+
   /** A delayed sample understates a voter's clock, but is no longer used after this time. */
   private static final long SAMPLE_LIFETIME_MILLIS = 2500;
 
@@ -284,7 +290,8 @@ public final class PartitionClock {
     long maxAgeMillis = getHeaderAgeBoundMillis(lastChunk);
     long lagMillis =
         counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() - maxAgeMillis;
-    return lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
+    boolean isAgeBounded = lastChunk.getTargetUptime().getTerm() == session.getTerm();
+    return lagMillis > (isAgeBounded ? MAX_SKIPPED_MILLIS : TOLERANCE_MILLIS) ? lagMillis : 0;
   }
 
   /**
@@ -293,7 +300,9 @@ public final class PartitionClock {
    */
   public void acquireSlots(SlotRange slots, HandoffChunk lastChunk) {
     PartitionHeader source = lastChunk.getSourceHeader();
-    if (!hasSlotTimes && measureLagMillis(lastChunk) > 0 && !hasLasted(counters.timeMillis)) {
+    if (!hasSlotTimes
+        && measureLagMillis(lastChunk) > TOLERANCE_MILLIS
+        && !hasLasted(counters.timeMillis)) {
       // Without slots, this partition has followed a step that the source ignores.
       counters.timeMillis -= measureLagMillis(lastChunk);
       isSynchronized = false;
@@ -500,7 +509,8 @@ public final class PartitionClock {
     counters.timeMillis += residueMillis;
     counters.timeOffsets =
         TimeOffsets.computeOffsets(slot ->
-            Math.abs(exact.getOffsetMillis(slot)) <= AGREEMENT_MILLIS
+            exact.getOffsetMillis(slot) >= -MAX_SKIPPED_MILLIS
+                    && exact.getOffsetMillis(slot) <= AGREEMENT_MILLIS
                 ? TimeOffset.getDefaultInstance()
                 : exact.getOffset(slot));
     // With other offsets, the former end would stand for another slot time.
