@@ -297,12 +297,9 @@ class RandomStoreFaultTest {
       healStore(primaryStore);
       primaryStore.failCalls(_ -> isCutOff);
       runUntilFinish(Duration.ofSeconds(200));
-      if (!archive.backups.hasBegunFinish() && hasLostAllPoints()) {
-        return;
-      }
       if (!archive.backups.hasBegunFinish()) {
         Violation.require(
-            hasLeftStore || (isCutOff && damagedName.contains("/records/")),
+            hasLeftStore || hasLostAllPoints() || (isCutOff && damagedName.contains("/records/")),
             "a promotion ends",
             () -> steps + " " + ArchiveTest.describeOperations(archive.backups));
         archive.stopPrimary();
@@ -310,6 +307,9 @@ class RandomStoreFaultTest {
         archive.startPromotion(Standby.Promotion.PRIMARY_STOPPED);
       }
       runUntilFinish(Duration.ofSeconds(200));
+      if (!archive.backups.hasBegunFinish() && hasLostAllPoints()) {
+        return;
+      }
       Violation.require(
           archive.backups.hasBegunFinish(),
           "a promotion ends",
@@ -333,6 +333,7 @@ class RandomStoreFaultTest {
     private boolean hasLostAllPoints() {
       return damagesExistingObject
           && damagedName.endsWith("-log")
+          && ArchiveTest.describeOperations(archive.backups).contains("on node 0: " + damagedName)
           && archive.callStore(BackupRepository::listBackups).isEmpty();
     }
 
