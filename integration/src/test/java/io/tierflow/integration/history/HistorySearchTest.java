@@ -376,7 +376,9 @@ class HistorySearchTest extends ClusterTest {
                 "node",
                 HOME.resolve("history/src/test/resources/searches.js").toString(),
                 example.toString(),
-                getRestAddress(0).toString()))) {
+                getRestAddress(0).toString(),
+                // The searches cover other tests' instances, which have lower levels.
+                "{\"allowPartialResults\": true}"))) {
       assertThat(script.awaitSuccess().lines().filter(line -> line.startsWith("VARIABLE")))
           .containsExactly("VARIABLE 2 2", "VARIABLE 2 2");
     }

@@ -99,6 +99,7 @@ class RollingUpgradeTest {
                 3,
                 0,
                 0,
+                false,
                 6,
                 Duration.ofSeconds(5),
                 Duration.ofMinutes(3)),
