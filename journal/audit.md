@@ -359,3 +359,15 @@ The run of `2e3977e1` checked:
 | The cluster is healthy when the recording ends | 1 | 0 |
 | The recorder could process every response | 1 | 0 |
 | The cluster becomes healthy after a fault, without an operator | 62 | 0 |
+
+## 0.5.0
+
+Three runs, each on five cores of a busy machine.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `2664b9ff0` | Three nodes at the default load, 23 faults of 21 kinds, 15 resizes | No violation |
+| `03d8013b` | The same load, from the real 0.4.0: three upgrades, a rollback, an upgrade and the finalization between faults, with the archive | No loss or wrong answer. **It failed twice.** After kills of all nodes, 204 probes found a key unusable for 15 to 20 s, which is the known cold start. And the audit's own delays kept a node degraded beside a cut link, so it waited for health in vain ([changed](weakened-tests.md)) |
+| `dae0b71f` | Six nodes in three zones at 150 messages/s, the other seven faults, with the archive | No violation |
+
+The second run was not repeated.

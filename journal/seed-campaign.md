@@ -162,3 +162,5 @@ First results, at `2664b9ff0`, after the changes to the write path:
 
 For the diagnosis, the first two ran once with a timeout of 900 s, and passed every check. The tests' timeouts are unchanged.
 I first took the 5,000 bytes/s of seed 242 for a report of congestion that had stuck on an idle cluster. It is the fixed rate of the moves that relieve a hot partition.
+
+Of the 178 rule removals, two were not detected at that commit, because their seeds and scenarios no longer reached the rule: `listed-changes-wait` and `sealed-time`. Each now has a scenario that fails with its patch.

@@ -16,7 +16,7 @@
 | `RecoveryCommandTest`, a confirmed copy whose only witness is down | The expected failure was deleted | `OperatorErrorTest.confirmationOfARestoredDiskLosesNoWrite` expects the loss itself |
 | `SurvivorTimeTest.jumpOfTheClockSourceAddsNoTime` | A second replica beside the only voter | `jumpOfTheOnlyVotersClockSourceAddsNoTime` has the original case as an expected failure |
 | The script for a lost voter beside a demoted replica | Five nodes instead of three | `RecoveryCommandTest.demotedReplicaRestoresTheQuorum` has the three nodes as an expected failure |
-| The published audit | Three runs at 300 messages/s and 5 races/s or less, with the faults split | One run at the defaults, 500 and 15, with all faults that its cluster permits |
+| The published audit | Three runs at 300 messages/s and 5 races/s or less, with the faults split | One run at the defaults, 500 and 15, with all 21 faults that three nodes permit. The other seven need six nodes, which had only five cores, and ran at 150 and 2 |
 | `TimerOrderTest`, a message without a TTL before an overdue timer | The expected failure asserted the miss, and passed | It asserts the delivery again, and passes after [a fix](bugs/message-without-ttl-misses-overdue-timer.md). `AnnouncedWaitTest` has the remaining case as an expected failure |
 | `DelayedDeliveryTest.waitBesideAJoinBeginsAtItsOwnMessage` | The wait missed the message with a TTL of 4 s | It takes that message again |
 | `LongCycleTest`, `LongRunTest` | 50,000 repetitions instead of a million, and an endless loop takes only a cancellation | Kept. No rule can tell whether a cycle ends, so one beyond `cycle-work-limit` raises an incident by design |
