@@ -61,9 +61,8 @@ The wait is not announced if:
 - its timer starts the instance, or began below feature level 5;
 - it follows a buffered message, or its key depends on the due time, on another overdue timer, or on a called process that is deployed later;
 - its key is computed after more than one transaction's work, or behind a signal throw event;
-- its trial stopped at a join, or did not end its process, and the other token has arrived since;
-- a variable changes that only a decision, or a called or calling process, reads;
-- a variable changes in an instance with over 256 elements, or outside the called process that has the timer.
+- a variable or a token changes in an instance with over 256 elements, or outside the called process that has the timer ([why](outdated-trial-drops-message.md));
+- its trial did not end a multi-instance, whose other items have ended since.
 
 In each case the key's slot has the same inputs as without the instance, so only the first choice above could close it.
 The channel's queue also sorts only within 16 subscribers of either end, so among more timers of one key with mixed durations, one can count as due later.

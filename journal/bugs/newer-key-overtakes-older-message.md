@@ -22,8 +22,9 @@ A delivery that needs those bounds now loads up to 256 subscriptions. Beyond tha
 
 **Cost.** A step that begins to wait for several keys with buffered messages takes a round trip and a second delivery per message. A step with one key, or without buffered messages, is unchanged.
 
-**Open.** An independent test found that this slows instances which compete for several keys: 20 of them took 11 to 16 s instead of 0.2 s, because a subscriber that is not first learns its bound only from a resend. A channel should send it at the registration and when its head changes.
-1,000 items with a completion condition took 13 to 20 s instead of 2 s. Concurrent items that write one variable, or throw an error, still race. Over 256 waits for the main key, or beside another key with buffered messages, still learn the bounds for late messages from resends.
+It also [stalled competing instances](competing-instances-stall.md).
+
+**Open.** 1,000 items with a completion condition took 13 to 20 s instead of 2 s. Concurrent items that write one variable, or throw an error, still race. Over 256 waits for the main key, or beside another key with buffered messages, still learn the bounds for late messages from resends.
 A bound per key instead of per subscription would end that, but needs a count for each local key on the path of every wait.
 
-**Tests.** `KeyOrderLimitTest`, in which those two cases are expected to fail.
+**Tests.** `KeyOrderLimitTest`, in which the open cases are expected to fail.

@@ -42,6 +42,9 @@ class AnnouncedWaitTest extends EngineFixture {
   private static final String WAIT = createCatch("wait", createMessage("scan"));
   private static final String RECEIVED = createTask("received");
   private static final String SET_KEY = createScript("setKey", "key", "=\"remote\"");
+  private static final String CALL =
+      createNode(
+          "callActivity", "call", createExtensions("<zeebe:calledElement processId='called'/>"));
   private static final String PATH = connectItems(START, DELAY, WAIT, RECEIVED);
 
   @ParameterizedTest
@@ -265,9 +268,76 @@ class AnnouncedWaitTest extends EngineFixture {
     assertThat(client.activateJobs("received")).as("jobs behind the lost announcement").hasSize(1);
   }
 
-  /** Only a changed variable repeats a trial. */
   @Test
-  @ExpectedFailure(message = "jobs behind the join")
+  void variableThatOnlyTheCalledProcessReadsIsAnnounced() {
+    client.deployResource(createProcess("called", connectItems(START, WAIT, RECEIVED)));
+    long key = deployAndStart("{'key':'old'}", connectItems(START, DELAY, CALL));
+    cluster.runFor(100);
+    client.setVariables(key, VARIABLES);
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
+  void variableThatOnlyTheCallingProcessReadsIsAnnounced() {
+    client.deployResource(
+        createProcess(
+            "called", connectItems(START, DELAY), connectItems("start", createTask("work"))));
+    deployAndStart("{'key':'old'}", connectItems(START, CALL, WAIT, RECEIVED));
+    cluster.runFor(100);
+    client.completeJob(client.activateJob("work"), VARIABLES);
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  /** Each sibling's result would otherwise repeat the trials of all calls. */
+  @Test
+  @ExpectedFailure(message = "jobs behind the caller's join")
+  void publicationWaitsForACalledTimerWhoseCallersOtherTokenFollowsItsTrial() {
+    client.deployResource(createProcess("called", connectItems(START, DELAY)));
+    deployAndStart(
+        VARIABLES,
+        connectItems(START, CALL, createNode("parallelGateway", "join"), WAIT, RECEIVED),
+        connectItems("start", createTask("work"), "join"));
+    cluster.runFor(100);
+    client.completeJob(client.activateJob("work"), "{}");
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).as("jobs behind the caller's join").hasSize(1);
+  }
+
+  @Test
+  void publicationWaitsForATimerWhoseStepStartsACompensation() {
+    String compensate = "<compensateEventDefinition/>";
+    deployAndStart(
+        VARIABLES,
+        connectItems(
+            START,
+            createNode("task", "book"),
+            DELAY,
+            createNode("intermediateThrowEvent", "throw", compensate)),
+        createBoundary("boundary", "book", true, compensate),
+        createNode(
+            "subProcess",
+            "undo isForCompensation='true'",
+            connectItems(createNode("startEvent", "undoStart"), WAIT, RECEIVED)),
+        "<association id='association' sourceRef='boundary' targetRef='undo'/>");
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
   void publicationWaitsForATimerBeforeAJoinWhoseOtherTokenFollowsItsTrial() {
     String join = createNode("parallelGateway", "join");
     deployAndStart(
@@ -284,9 +354,6 @@ class AnnouncedWaitTest extends EngineFixture {
   }
 
   private String createComputingModel(String shape) {
-    String call =
-        createNode(
-            "callActivity", "call", createExtensions("<zeebe:calledElement processId='called'/>"));
     String receive = "receive messageRef='scan'";
     return switch (shape) {
       case "script" -> connectItems(START, DELAY, SET_KEY, WAIT, RECEIVED);
@@ -324,11 +391,11 @@ class AnnouncedWaitTest extends EngineFixture {
       case "call" -> {
         client.deployResource(
             createProcess("called", connectItems(START, SET_KEY, WAIT, RECEIVED)));
-        yield connectItems(START, DELAY, call);
+        yield connectItems(START, DELAY, CALL);
       }
       default -> {
         client.deployResource(createProcess("called", connectItems(START, DELAY)));
-        yield connectItems(START, call, SET_KEY, WAIT, RECEIVED);
+        yield connectItems(START, CALL, SET_KEY, WAIT, RECEIVED);
       }
     };
   }

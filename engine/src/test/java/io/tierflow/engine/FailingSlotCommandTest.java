@@ -25,18 +25,7 @@ class FailingSlotCommandTest extends EngineFixture {
 
   @Test
   void registrationOfAMainKeyThatKeepsFailingDoesNotBlockItsInstance() {
-    String property = "<zeebe:property name='tierflow:mainCorrelationKey' value='=key'/>";
-    client.deployResource(
-        createProcess(
-            PROCESS,
-            createExtensions("<zeebe:properties>" + property + "</zeebe:properties>"),
-            connectItems(START, createTask("work"))));
-    failWritesOfSlot("remote");
-    Request.Builder creation = client.createInstanceRequest(PROCESS, "k", "{'key':'remote'}");
-    creation.getCreateInstanceBuilder().setPlacementDefinitionKey(0);
-
-    long callId = client.submitHeldRequest(creation);
-    cluster.runFor(45_000);
+    long callId = createInstanceWithFailingMainKey();
 
     assertThat(failures).isNotEmpty();
     assertThat(cluster.responses).as("answered calls").containsKey(callId);
@@ -47,6 +36,18 @@ class FailingSlotCommandTest extends EngineFixture {
     assertThat(client.sendAndExpectOk(search).getPage().getUnconfirmedHitsList()).hasSize(1);
     client.cancelInstance(key);
     cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void previousFeatureLevelRaisesNoIncidentForAMainKey() {
+    cluster.featureLevel = 4;
+
+    long callId = createInstanceWithFailingMainKey();
+
+    assertThat(failures).isNotEmpty();
+    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+    cluster.writeInterceptor = _ -> {};
+    assertThat(client.isRunning(client.waitForResponse(callId).getKey())).isTrue();
   }
 
   @Test
@@ -76,6 +77,22 @@ class FailingSlotCommandTest extends EngineFixture {
 
     assertThat(failures).isNotEmpty();
     assertThat(cluster.responses).as("answered publications").containsKey(callId);
+  }
+
+  private long createInstanceWithFailingMainKey() {
+    String property = "<zeebe:property name='tierflow:mainCorrelationKey' value='=key'/>";
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            createExtensions("<zeebe:properties>" + property + "</zeebe:properties>"),
+            connectItems(START, createTask("work"))));
+    failWritesOfSlot("remote");
+    Request.Builder creation = client.createInstanceRequest(PROCESS, "k", "{'key':'remote'}");
+    creation.getCreateInstanceBuilder().setPlacementDefinitionKey(0);
+
+    long callId = client.submitHeldRequest(creation);
+    cluster.runFor(45_000);
+    return callId;
   }
 
   private void resolveIncident(long instanceKey, String description) {

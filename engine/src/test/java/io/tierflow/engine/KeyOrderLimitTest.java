@@ -108,9 +108,8 @@ class KeyOrderLimitTest extends EngineFixture {
     assertThat(cluster.responses).containsKey(callId);
   }
 
-  /** Each instance is first for its own key, and learns the other key's bound from a resend. */
+  /** Each instance is first for its own key, and needs the other key's bound. */
   @Test
-  @ExpectedFailure(message = "answers before a resend")
   void instancesThatCompeteForTwoKeysNeedNoResend() {
     deployWithScanKey(
         "=scanKey",
@@ -129,6 +128,44 @@ class KeyOrderLimitTest extends EngineFixture {
     cluster.runFor(200);
 
     assertThat(cluster.responses).as("answers before a resend").containsKeys(callIds);
+  }
+
+  @Test
+  void manyInstancesThatCompeteForTwoKeysNeedNoResend() {
+    deployReceiveWithStop();
+    for (int index = 0; index < 10; index++) {
+      client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{}");
+      cluster.nowMillis++;
+      client.publishMessage("stop", "k", TestClient.TTL_MILLIS, "{}");
+      cluster.nowMillis++;
+    }
+    cluster.minDelayMillis = 1;
+    String variables = "{'key':'k','scanKey':'remote'}";
+
+    Long[] callIds =
+        IntStream.range(0, 20)
+            .mapToObj(index -> index < 10 ? "k" : "remote")
+            .map(key ->
+                client.submitRequest(client.createInstanceRequest(PROCESS, key, variables), 0))
+            .toArray(Long[]::new);
+    // A tick of runFor would lengthen each of the consecutive round trips.
+    IntStream.range(0, 200).forEach(_ -> cluster.advanceTime(1));
+
+    assertThat(cluster.responses).as("answers before a resend").containsKeys(callIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, stopped", "5, scanned"})
+  void onlyTheNewFeatureLevelOrdersKeys(int featureLevel, String expectedElementId) {
+    cluster.featureLevel = featureLevel;
+    deployReceiveWithStop();
+    client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{}");
+    cluster.nowMillis++;
+    client.publishMessage("stop", "k", TestClient.TTL_MILLIS, "{}");
+
+    long key = client.createInstance(PROCESS, "k", "{'key':'k','scanKey':'remote'}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly(expectedElementId);
   }
 
   @Test
@@ -223,6 +260,18 @@ class KeyOrderLimitTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key))
         .as("element behind the older message")
         .containsExactly("stopped");
+  }
+
+  private void deployReceiveWithStop() {
+    deployWithScanKey(
+        "=scanKey",
+        connectItems(
+                START,
+                createNode("receiveTask", "receive messageRef='scan'"),
+                createTask("scanned"))
+            + connectItems(
+                createBoundary("cancel", "receive", true, createMessage("stop")),
+                createTask("stopped")));
   }
 
   private void deployWithScanKey(String expression, String body) {

@@ -58,6 +58,11 @@ public final class SubscriptionBarrier implements InputBarrier {
   /** This transaction has deferred a message of these for a scan or a held input. */
   private final List<Instance> blockedInstances = new ArrayList<>(0);
 
+  /** This transaction has deferred the messages of these for the bound of another key. */
+  private final List<DeferredHead> deferredHeads = new ArrayList<>(0);
+
+  private record DeferredHead(Instance instance, long subscriptionKey) {}
+
   /** The due time of the timer that this transaction fires, or 0. */
   private long timerDueMillis;
 
@@ -107,9 +112,14 @@ public final class SubscriptionBarrier implements InputBarrier {
    * @param publishMillis the publication by the channel's clock, or 0 in a delivery of release
    *     0.2.0
    * @param earliestMillis a time of this slot that is not after the publication
+   * @param hasCompetitors other subscribers of its channel may wait for the channel's bound
    */
   public Precedence runEarlierInput(
-      Instance instance, Subscription subscription, long publishMillis, long earliestMillis) {
+      Instance instance,
+      Subscription subscription,
+      long publishMillis,
+      long earliestMillis,
+      boolean hasCompetitors) {
     if (execution.getInterpreter().hasDeferredSteps(instance)) {
       execution.getInterpreter().resumeStepQueue(instance);
       execution.runSteps();
@@ -132,6 +142,9 @@ public final class SubscriptionBarrier implements InputBarrier {
           : rivals.stream().anyMatch(rival -> bounds.getMillis(rival) < publishMillis)) {
         siblings.forEach(sibling -> bounds.raiseBound(sibling, publishMillis, leadMillis));
         bounds.markDeferredUntilFirst(subscription);
+        if (hasCompetitors) {
+          deferredHeads.add(new DeferredHead(instance, subscription.getKey()));
+        }
         return Precedence.DEFERRED;
       }
       if (isLate) {
@@ -213,6 +226,13 @@ public final class SubscriptionBarrier implements InputBarrier {
       bounds
           .takeDeferredKeys(TOLERANCE_MILLIS)
           .forEach(execution.getSubscriptions()::resumeDelivery);
+    }
+  }
+
+  private void reportDeferredHead(DeferredHead head) {
+    Subscription subscription = head.instance().findSubscription(head.subscriptionKey());
+    if (subscription != null && !subscription.isDrained()) {
+      execution.getSubscriptions().requestBoundBroadcast(subscription.getKey());
     }
   }
 
@@ -360,6 +380,9 @@ public final class SubscriptionBarrier implements InputBarrier {
   void finishTransaction() {
     localAnswers.forEach(answer -> answer.onUnsettled().run());
     execution.getSubscriptions().storeOpens();
+    if (!deferredHeads.isEmpty()) {
+      deferredHeads.stream().distinct().forEach(this::reportDeferredHead);
+    }
     if (!timerDelayMillisByInstance.isEmpty()) {
       timerDelayMillisByInstance.forEach(
           (instance, delayMillis) -> TimerSteps.reportLateTimer(execution, instance, delayMillis));

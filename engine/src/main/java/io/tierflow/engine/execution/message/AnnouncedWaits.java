@@ -78,23 +78,57 @@ public final class AnnouncedWaits {
         updateAnnouncements(instance);
         isUpdated = true;
       }
+      Set<Long> scopeKeys = instance.takeChangedScopeKeys();
+      if (!scopeKeys.isEmpty() && instance.getElementCount() > 0) {
+        repeatTrials(instance, scopeKeys);
+      }
     }
     return isUpdated;
+  }
+
+  /** A trial depends on all variables and tokens of the scopes around its timer. */
+  private void repeatTrials(Instance instance, Set<Long> changedScopeKeys) {
+    boolean hasTrialTimer = false;
+    for (Element owner : listTimerOwners(instance)) {
+      for (TimerRecord timer : owner.getDetails().getTimersList()) {
+        if (needsTrial(owner, timer)) {
+          hasTrialTimer = true;
+          if (isInsideAnyScope(owner, changedScopeKeys)) {
+            tryRequestTrial(owner, timer);
+          }
+        }
+      }
+    }
+    if (!hasTrialTimer && instance.areAllElementsLoaded()) {
+      instance.editAttributes().clearMayHaveTrialTimer();
+    }
+  }
+
+  /** Considers only the element's own process, so that sibling calls repeat no trials. */
+  private static boolean isInsideAnyScope(Element element, Set<Long> scopeKeys) {
+    return scopeKeys.contains(element.getKey())
+        || (element.getKey() != element.getProcess().getKey()
+            && isInsideAnyScope(element.getParent(), scopeKeys));
+  }
+
+  private static List<Element> listTimerOwners(Instance instance) {
+    instance.loadSearchableElements();
+    // The filter can load further elements.
+    return List.copyOf(instance.getLoadedElements()).stream()
+        .filter(owner -> owner.mayHaveDueTimer(Long.MAX_VALUE) && owner.isLive())
+        .toList();
   }
 
   private void updateAnnouncements(Instance instance) {
     if (instance.getElementCount() == 0) {
       return;
     }
-    instance.loadSearchableElements();
-    for (Element owner : List.copyOf(instance.getLoadedElements())) {
-      if (owner.mayHaveDueTimer(Long.MAX_VALUE) && owner.isLive()) {
-        for (TimerRecord timer : owner.getDetails().getTimersList()) {
-          if (needsTrial(owner, timer)) {
-            tryRequestTrial(owner, timer);
-          } else {
-            replaceAnnouncements(owner, timer.getEventIndex(), Set.of());
-          }
+    for (Element owner : listTimerOwners(instance)) {
+      for (TimerRecord timer : owner.getDetails().getTimersList()) {
+        if (needsTrial(owner, timer)) {
+          tryRequestTrial(owner, timer);
+        } else {
+          replaceAnnouncements(owner, timer.getEventIndex(), Set.of());
         }
       }
     }
@@ -134,7 +168,9 @@ public final class AnnouncedWaits {
     if (timer == null) {
       return;
     }
-    trySetPendingTrial(owner, eventIndex, false);
+    if (trySetPendingTrial(owner, eventIndex, false)) {
+      owner.getInstance().editAttributes().setMayHaveTrialTimer(true);
+    }
     CatchEvent event = getEvent(owner, timer);
     Set<Wait> waits = listWaits(owner, event, event.getNextWaits().messages());
     trialWaits.forEach(wait -> addWait(owner, wait, waits));

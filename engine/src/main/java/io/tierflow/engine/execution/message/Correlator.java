@@ -179,6 +179,10 @@ public final class Correlator {
       if (channel.getName().equals(Channel.MAIN_KEY_NAME)) {
         // It gets no message, so it needs no position in a queue.
         channel.endSubscriber(group, subscriber);
+      } else if (!channel.isSignal()
+          && !Channel.isAnnouncement(channel.getName())
+          && execution.getTransaction().getFeatureLevel() >= KeyOrder.MIN_FEATURE_LEVEL) {
+        new Deliveries(execution, channel, group).sendBoundToCompetitor(subscriber);
       }
     } else if (!channel.isSignal() && !channel.hasEnded(group, subscriber)) {
       new Deliveries(execution, channel, group).sendBufferedFrom(subscriber);
@@ -247,6 +251,21 @@ public final class Correlator {
   /** Offers a subscriber the buffered message that it has deferred. */
   public void onResumed(SubscriptionAddress address) {
     updateDelivery(address, Deliveries::repeatDelivery);
+  }
+
+  /**
+   * Tells the group's undrained subscribers its bound, because its first message waits for another
+   * key, whose message may in turn wait for that bound. It requests no match, so it cannot repeat.
+   */
+  public void broadcastBound(SubscriptionAddress address) {
+    Channel channel = getChannel(address);
+    if (channel.findSubscriber(address.getKey()) != null) {
+      SubscriberGroup group = channel.getGroup(address.getProcessId());
+      Deliveries deliveries = new Deliveries(execution, channel, group);
+      for (long key : group.listUndrainedKeys()) {
+        deliveries.sendBoundToCompetitor(channel.getSubscriber(key));
+      }
+    }
   }
 
   /** See {@link ParallelDeliveries}. */

@@ -162,6 +162,16 @@ final class Deliveries {
     }
   }
 
+  /** Sends the bound unless the next delivery tells it to the instance of {@code subscriber}. */
+  void sendBoundToCompetitor(Subscriber subscriber) {
+    long pendingKey = group.getCursor().getPendingSubscriberKey();
+    Subscriber head =
+        channel.getSubscriber(pendingKey == 0 ? group.getFirstSubscriberKey() : pendingKey);
+    if (head.getRootInstanceKey() != subscriber.getRootInstanceKey()) {
+      sendBufferedFrom(subscriber);
+    }
+  }
+
   /** Sends an undrained subscriber the publication time of the group's first buffered message. */
   void sendBufferedFrom(Subscriber subscriber) {
     MessageCursor cursor = channel.getCursor(group);
@@ -275,7 +285,8 @@ final class Deliveries {
     } else {
       long publishMillis = message.getPublishTimeMillis();
       Precedence precedence =
-          subscriptionBarrier.runEarlierInput(instance, subscription, publishMillis, publishMillis);
+          subscriptionBarrier.runEarlierInput(
+              instance, subscription, publishMillis, publishMillis, hasCompetitors(subscriber));
       if (precedence != Precedence.MESSAGE_IS_NEXT) {
         // The subscription's open is in the outbox, and its resend repeats a deferred matching.
         return precedence == Precedence.DEFERRED ? Outcome.WAITING : Outcome.DELIVERED;
@@ -384,11 +395,18 @@ final class Deliveries {
   }
 
   void putDelivery(Subscriber subscriber, Delivery.Builder delivery) {
+    delivery.setHasCompetitors(!delivery.getIsLive() && hasCompetitors(subscriber));
     putOutboxEntry(
         subscriber,
         SlotCommand.newBuilder().setDelivery(delivery),
         OutboxRecord.newBuilder()
             .setPurgeBoundMillis(delivery.getMessages(0).getMatchTimeMillis()));
+  }
+
+  /** A subscriber that registers later gets the bound then. */
+  private boolean hasCompetitors(Subscriber subscriber) {
+    return execution.getTransaction().getFeatureLevel() >= KeyOrder.MIN_FEATURE_LEVEL
+        && group.hasOtherUndrainedKey(subscriber.getKey());
   }
 
   private void putOutboxEntry(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * concurrent, do not wait for each other unless one can end the others by the completion condition.
  */
 public final class KeyOrder {
-  private static final int MIN_FEATURE_LEVEL = 5;
+  static final int MIN_FEATURE_LEVEL = 5;
 
   /** These bound the reads for one delivery. */
   private static final int MAX_LOADED_SUBSCRIPTION_COUNT = 256;

@@ -244,7 +244,11 @@ public final class SubscriptionCommands {
           execution
               .getSubscriptionBarrier()
               .runEarlierInput(
-                  instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
+                  instance,
+                  subscription,
+                  publishMillis,
+                  estimateEarliestMillis(publishMillis),
+                  command.getDelivery().getHasCompetitors());
       if (precedence == Precedence.DEFERRED) {
         if (hasAppliedAny(subscription)) {
           answerAccepted(subscription);

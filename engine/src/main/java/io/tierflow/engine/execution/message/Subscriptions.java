@@ -304,6 +304,15 @@ public final class Subscriptions implements EventSubscriptions {
    * #storeOpens}.
    */
   public void resumeDelivery(long subscriptionKey) {
+    sendToChannel(subscriptionKey, SlotCommand.newBuilder().setResumeDelivery(true));
+  }
+
+  /** See {@link Correlator#broadcastBound}. The subscription must be undrained. */
+  public void requestBoundBroadcast(long subscriptionKey) {
+    sendToChannel(subscriptionKey, SlotCommand.newBuilder().setBroadcastBound(true));
+  }
+
+  private void sendToChannel(long subscriptionKey, SlotCommand.Builder command) {
     OutboxRecord open =
         requireNonNull(
             execution
@@ -311,10 +320,7 @@ public final class Subscriptions implements EventSubscriptions {
                 .outbox()
                 .findEntry(execution.getTransaction(), subscriptionKey));
     execution.sendSlotCommand(
-        open.getTargetSlot(),
-        SlotCommand.newBuilder()
-            .setSubscription(open.getCommand().getSubscription())
-            .setResumeDelivery(true));
+        open.getTargetSlot(), command.setSubscription(open.getCommand().getSubscription()));
   }
 
   /**

@@ -395,6 +395,7 @@ public final class Element {
   public void removeElement() {
     if (!isRoot()) {
       getParent().linkChildren(stored.previousKey, stored.nextKey);
+      instance.recordScopeChange(getParent());
     }
     if (!stored.variables.isEmpty() || stored.hasColdVariables) {
       getVariables().deleteRecords();

@@ -391,6 +391,7 @@ public final class Instance extends InstanceHeader implements Mailbox.InstanceEn
     if (scope.getDefinition().process().affectsWaitsBehindTimers(name)) {
       markAnnouncementsOutdated();
     }
+    recordScopeChange(scope);
   }
 
   /** Makes the timers announce their waits again, once no steps remain. */

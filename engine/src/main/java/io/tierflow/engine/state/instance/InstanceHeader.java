@@ -1,5 +1,6 @@
 package io.tierflow.engine.state.instance;
 
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
@@ -8,7 +9,9 @@ import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of an {@link Instance} that precede its elements, and their encoding. */
@@ -29,6 +32,8 @@ public class InstanceHeader {
 
   /** How many of the keys that follow the current block's first have been given to jobs. */
   int usedBlockKeyCount;
+
+  private Set<Long> changedScopeKeys = Set.of();
 
   InstanceHeader(RecordReader reader) {
     this.usedBlockKeyCount = reader.readInt();
@@ -119,5 +124,20 @@ public class InstanceHeader {
     historyLevel = upgraded.getHistoryLevel();
     completions = new ArrayList<>(upgraded.getCompletionsList());
     upgraded.clearLogicalMillis().clearHistoryLevel().clearCompletions();
+  }
+
+  /** A multi-instance body is omitted, since each of its items would repeat the trials of all. */
+  void recordScopeChange(Element scope) {
+    if (getAttributes().getMayHaveTrialTimer() && !(scope.getNode() instanceof MultiInstanceBody)) {
+      changedScopeKeys = changedScopeKeys.isEmpty() ? new HashSet<>() : changedScopeKeys;
+      changedScopeKeys.add(scope.getKey());
+    }
+  }
+
+  /** Returns the scopes whose variables or tokens have changed, if a timer may have a trial. */
+  public Set<Long> takeChangedScopeKeys() {
+    Set<Long> keys = changedScopeKeys;
+    changedScopeKeys = Set.of();
+    return keys;
   }
 }

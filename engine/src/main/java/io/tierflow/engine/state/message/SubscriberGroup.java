@@ -121,6 +121,14 @@ public final class SubscriberGroup {
     }
   }
 
+  public boolean hasOtherUndrainedKey(long subscriberKey) {
+    return undrainedKeys.stream().anyMatch(key -> key != subscriberKey);
+  }
+
+  public List<Long> listUndrainedKeys() {
+    return List.copyOf(undrainedKeys);
+  }
+
   public List<Long> takeUndrainedKeys() {
     List<Long> keys = undrainedKeys;
     undrainedKeys = List.of();
