@@ -19,8 +19,21 @@ The first version also stopped waiting after any incomplete pass, although that 
 
 **Cost.** In that state, calls wait for a pass, and the node can count as stalled. The script served 18,555 completions in 50 s of the 30,000 that it offers, with at least 16 MiB free.
 
-**Remains.** The script still ended the node in one of three runs, after 13 s. That run began with 141 MiB free, the others with about 220, and they fell to 16 and 18 MiB. The cause is not traced.
-The likeliest is the log, which cannot be trimmed while flushes wait, and which this rule does not bound itself. A higher threshold, or refusing entries while flushes wait, is left to try.
+**Remains.** The script still ended the node in one of three runs, after 13 s. That run began with 141 MiB free, the others with about 220, and they fell to 16 and 18 MiB.
+A second independent model tester ended the node with another program's file that left 100 MiB of a reserve of 1 GiB.
+Samples of each directory's size, four a second and of one run each, show two causes:
+
+| Case | Log | State | Least free |
+| --- | --- | --- | --- |
+| Reserve of 128 MiB | Grows from 128 to 192 MiB, by whole segments | 378 MiB, then about 500 | 8 MiB |
+| 100 MiB left by another program | Constant at 128 MiB, so the guess that it is always the log was wrong | Grows from 243 to 344 MiB | Exit code 70 |
+
+In the second case the calls never waited. By reading, the buffers' budget is an eighth of `min-free-disk`, here more than the free space, and flushes stop waiting after a pass that frees nothing.
+
+**Tried, not merged.** A leader refuses the calls that can store variables while its disk has less than 256 MiB free, or half of `min-free-disk` if that is less.
+In one run each, the first case kept 46 MiB free with 11,971 completions (12,193 without it). In the second the node kept running and served cancellations and queries, and refused every completion for the whole minute.
+The linters and the other simulations had not passed it in time. It does not protect a follower's disk, and a disk that stays below the limit drains only by cancellations.
+
 Results that add live records can still fill the disk, and so can garbage in a store that sends a snapshot.
 
-**Test.** `CompactionSpaceTest.overwritesWaitForTheCompactionsOfANearlyFullDisk`.
+**Test.** `CompactionSpaceTest.overwritesWaitForTheCompactionsOfANearlyFullDisk`. `FiniteDiskTest.resultsOfJobsDoNotFillANearlyFullDisk` is expected to fail; its results add records.
