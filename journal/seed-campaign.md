@@ -164,3 +164,6 @@ For the diagnosis, the first two ran once with a timeout of 900 s, and passed ev
 I first took the 5,000 bytes/s of seed 242 for a report of congestion that had stuck on an idle cluster. It is the fixed rate of the moves that relieve a hot partition.
 
 Of the 178 rule removals, two were not detected at that commit, because their seeds and scenarios no longer reached the rule: `listed-changes-wait` and `sealed-time`. Each now has a scenario that fails with its patch.
+
+At `3b959e53f`, after the fixes that followed, `RandomSimulationTest` passed seeds 20,001 to 22,000. Of seeds 301 to 348 of the other classes, three failed, again all in `RepairSimulationTest`.
+311 and 323 exceeded the restore's 200 s, with the message of seed 215, and were not run with a longer timeout. In 333 a planned switch was refused for a gap of the archive, as documented.

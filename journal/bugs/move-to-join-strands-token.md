@@ -10,4 +10,4 @@
 
 A second reader found two remaining paths, which are now refused too: moves of all branches to the join fired it once for each, and start instructions were not checked.
 
-**Test.** `ModificationTest.parallelJoinIsActivatedOnlyWithoutOtherTokensForIt`.
+**Test.** `JoinModificationTest.parallelJoinIsActivatedOnlyWithoutOtherTokensForIt`.

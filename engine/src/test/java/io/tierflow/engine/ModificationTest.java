@@ -470,37 +470,6 @@ class ModificationTest extends EngineFixture {
     assertThat(client.activateJobs("refund")).hasSize(expectedCount);
   }
 
-  @Test
-  void parallelJoinIsActivatedOnlyWithoutOtherTokensForIt() {
-    long key =
-        deployAndStart(
-            "{}",
-            connectItems(
-                    START,
-                    createNode("parallelGateway", "fork"),
-                    createTask("label"),
-                    createNode("parallelGateway", "join"),
-                    createTask("ship"))
-                + connectItems("fork", createTask("customs"), "join"));
-    Modification.Builder move = createMove("label", "join");
-    Request.Builder creation = client.createInstanceRequest(PROCESS, "k", "{}");
-    creation.getCreateInstanceBuilder().addAllStartElementIds(List.of("customs", "join"));
-
-    assertThat(client.sendRequest(creation).getStatus()).isEqualTo(FAILED_PRECONDITION);
-    assertRejected(key, move, FAILED_PRECONDITION, "would fire without");
-    assertRejected(
-        key,
-        createMove("customs", "join").mergeFrom(move.build()),
-        FAILED_PRECONDITION,
-        "would fire once for each token");
-    client.completeJob("customs", "{}");
-    assertRejected(key, move, FAILED_PRECONDITION, "would fire without");
-    repair.modifyInstance(key, move.addTerminations(selectId("join")));
-
-    client.completeJob("ship", "{}");
-    assertThat(client.isRunning(key)).isFalse();
-  }
-
   @ParameterizedTest
   @CsvSource({"x, x", "inner, inner", "inner, handler"})
   void activatedHandlerJoinsTheRunningCompensation(String terminatedId, String activatedId) {

@@ -1,22 +1,24 @@
 package io.tierflow.bpmn.decision;
 
 import static java.util.Objects.requireNonNullElse;
-import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.tierflow.bpmn.expression.FeelSession;
 import io.tierflow.bpmn.expression.FeelSyntax;
 import io.tierflow.bpmn.expression.InvalidExpressionException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.camunda.dmn.DmnEngine.EvalContext;
 import org.camunda.dmn.parser.FeelExpression;
-import org.camunda.feel.syntaxtree.AtLeastOne;
 import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Exp;
 import org.camunda.feel.syntaxtree.ParsedExpression;
+import org.camunda.feel.syntaxtree.UnaryTestExpression;
 import org.camunda.feel.syntaxtree.Val;
 import org.camunda.feel.syntaxtree.ValBoolean;
 import org.camunda.feel.syntaxtree.ValNull$;
@@ -31,9 +33,15 @@ final class OutputPriorities {
 
   private static final String QUOTED_TEXT = "\"(?:[^\"\\\\]++|\\\\.)*+\"";
 
-  /** An entry ends at a comma outside of a string and of a function's arguments. */
+  private static final String ARGUMENTS = "\\w\\((?:%s|[^()\"])*+\\)".formatted(QUOTED_TEXT);
+
+  /** A bracket before a comma ends a range, and two dots make one. */
+  private static final String LIST =
+      "\\[(?!\\s*+,)(?:%s|(?!\\.\\.)[^\\[\\]\"])*+]".formatted(QUOTED_TEXT);
+
+  /** An entry ends at a comma outside of a string, a list and a function's arguments. */
   private static final Pattern ENTRY =
-      Pattern.compile("(?s)(?:%1$s|\\w\\((?:%1$s|[^()\"])*+\\)|[^,])++".formatted(QUOTED_TEXT));
+      Pattern.compile("(?s)(?:%s|%s|%s|[^,])++".formatted(QUOTED_TEXT, ARGUMENTS, LIST));
 
   private static final Pattern STRING = Pattern.compile("(?s)" + QUOTED_TEXT + "|'[^']*+'");
   private static final Pattern NUMBER = Pattern.compile("-?(\\d{1,50}|\\d{0,50}\\.\\d{1,50})");
@@ -46,22 +54,23 @@ final class OutputPriorities {
 
   private final Map<Object, Integer> ranksByOtherType = new HashMap<>();
 
-  private final String outputValues;
-  private int entryCount;
-  private boolean hasOnlyLiterals = true;
+  /** The entries that are no literals, by their rank. */
+  private final Map<Integer, String> testTextsByRank = new LinkedHashMap<>();
 
-  /** The entries as FEEL reads them. Null until they are needed. */
-  private @Nullable List<Exp> tests;
+  private int entryCount;
+
+  /** Null until they are needed. */
+  private @Nullable List<EntryTest> tests;
+
+  private record EntryTest(int rank, FeelSyntax syntax, boolean readsOutput) {}
 
   OutputPriorities(String outputValues) {
-    this.outputValues = outputValues;
     ENTRY.matcher(outputValues).results().forEach(entry -> addEntry(entry.group().strip()));
   }
 
   /** Returns the variables that {@link #getRank} may read. */
   List<String> listVariableNames() {
-    FeelSyntax syntax = tryParseTests();
-    return syntax == null ? List.of() : syntax.variableNames();
+    return parseTests().stream().flatMap(test -> test.syntax().variableNames().stream()).toList();
   }
 
   /**
@@ -83,42 +92,62 @@ final class OutputPriorities {
       return rank;
     }
     // As a test, a bare word without a variable would accept null.
-    return hasOnlyLiterals || value instanceof ValNull$
+    return testTextsByRank.isEmpty() || value instanceof ValNull$
         ? LOWEST_RANK
         : findAcceptingTest(value, session, context);
   }
 
   private int findAcceptingTest(Val value, FeelSession session, EvalContext context) {
     if (tests == null) {
-      session.chargeOperations((long) PARSER_OPERATIONS_PER_CHARACTER * outputValues.length());
-      FeelSyntax syntax = tryParseTests();
-      if (syntax == null) {
-        tests = List.of();
-      } else if (syntax.root() instanceof AtLeastOne alternatives) {
-        tests = List.copyOf(asJava(alternatives.xs()));
-      } else {
-        tests = List.of(syntax.root());
-      }
+      long characterCount = testTextsByRank.values().stream().mapToLong(String::length).sum();
+      session.chargeOperations(PARSER_OPERATIONS_PER_CHARACTER * characterCount);
+      tests = parseTests();
     }
     scala.collection.immutable.HashMap<String, Object> variables =
         scala.collection.immutable.HashMap.from(context.variables());
     var scope =
         variables.<Object>updated(FeelSession.INPUT_VARIABLE, session.prepareOperand(value));
-    for (int index = 0; index < tests.size(); index++) {
-      var test = new FeelExpression(new ParsedExpression(tests.get(index), ""));
-      // A test that fails, as a range does for a string, does not accept the value.
-      if (DecisionEvaluation.evaluateExpression(session, test, scope)
-          .contains(new ValBoolean(true))) {
-        return index;
-      }
-    }
-    return LOWEST_RANK;
+    Function<Exp, @Nullable Val> evaluate =
+        root -> {
+          var expression = new FeelExpression(new ParsedExpression(root, ""));
+          var result = DecisionEvaluation.evaluateExpression(session, expression, scope);
+          // A test that fails, as a range does for a string, does not accept the value.
+          return result.isRight() ? result.toOption().get() : null;
+        };
+    return tests.stream()
+        .filter(test -> acceptsValue(test, value, evaluate))
+        .mapToInt(EntryTest::rank)
+        .findFirst()
+        .orElse(LOWEST_RANK);
   }
 
-  /** Returns null if no entry needs FEEL, or if the list is no FEEL and so has only bare texts. */
-  private @Nullable FeelSyntax tryParseTests() {
+  /** As a unary test, a variable that is true would accept every value. */
+  private static boolean acceptsValue(
+      EntryTest test, Val value, Function<Exp, @Nullable Val> evaluate) {
+    Exp root = test.syntax().root();
+    if (!test.readsOutput()
+        && root instanceof UnaryTestExpression operand
+        && evaluate.apply(operand.exp()) instanceof ValBoolean truth) {
+      return truth.equals(value);
+    }
+    return evaluate.apply(root) instanceof ValBoolean result && result.value();
+  }
+
+  private List<EntryTest> parseTests() {
+    List<EntryTest> parsed = new ArrayList<>();
+    testTextsByRank.forEach((rank, text) -> {
+      FeelSyntax syntax = tryParseTest(text);
+      if (syntax != null) {
+        parsed.add(new EntryTest(rank, syntax, text.contains("?")));
+      }
+    });
+    return parsed;
+  }
+
+  /** Returns null if {@code text} is no FEEL, and so only a bare text. */
+  private static @Nullable FeelSyntax tryParseTest(String text) {
     try {
-      return hasOnlyLiterals ? null : FeelSyntax.parseUnaryTests(outputValues.strip());
+      return FeelSyntax.parseUnaryTests(text);
     } catch (InvalidExpressionException e) {
       return null;
     }
@@ -135,7 +164,9 @@ final class OutputPriorities {
             : VALUES_BY_KEYWORD.getOrDefault(text, text);
     ranksByValue.putIfAbsent(isQuoted ? text : bareValue, rank);
     ranksByOtherType.putIfAbsent(isQuoted ? bareValue : text, rank);
-    hasOnlyLiterals &= isQuoted || !(bareValue instanceof String);
+    if (!isQuoted && bareValue instanceof String) {
+      testTextsByRank.put(rank, entry);
+    }
   }
 
   /**

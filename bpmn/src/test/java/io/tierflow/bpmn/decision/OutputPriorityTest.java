@@ -108,6 +108,13 @@ class OutputPriorityTest {
           N/A, A+, 100%          | "A+"    | "N/A"
           date(2020,2,2), "none" | "none"  | date("2020-02-02")
           date(2020,2,2), 1, >1  | 2       | 1
+          express, standard      | "manual" | "standard"
+          express, 1             | 1       | true
+          true, false, unknown   | "manual" | false
+          [1, 2, 4], 6, HIGH     | 3       | 6
+          [1, 2, 4], 6, HIGH     | 6       | 4
+          ]1..2[, ]5..9], 20     | 20      | 7
+          ? > 5, 1               | 1       | 7
           """)
   void outputIsRankedByItsText(String outputValues, String lowOutput, String highOutput)
       throws Exception {
@@ -157,7 +164,10 @@ class OutputPriorityTest {
         Decisions.compileDocument(createDocument(createDecision("d", table)))
             .decisionsById()
             .get("d")
-            .traceEvaluation(Decisions.createLookup("{\"HIGH\": 3, \"LOW\": 8, \"limit\": 5}"), 0);
+            .traceEvaluation(
+                Decisions.createLookup(
+                    "{\"HIGH\": 3, \"LOW\": 8, \"limit\": 5, \"express\": true}"),
+                0);
     return result.failure() == null
         ? new String(result.outputJson(), UTF_8)
         : result.failure().message();

@@ -157,9 +157,7 @@ final class Activations {
                 .formatted(node));
       }
       Stream<FlowNode> positions =
-          scope.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream()
-              .map(Element::getNode)
-              .filter(position -> !position.equals(node));
+          ElementSearch.streamPositions(scope).filter(position -> !position.equals(node));
       if (scope.getDetails().getJoinTokensList().stream()
               .anyMatch(tokens -> ElementSearch.waitsAt(tokens, node))
           || positions.anyMatch(position ->

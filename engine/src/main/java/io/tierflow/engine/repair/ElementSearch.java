@@ -7,6 +7,7 @@ import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.Gateway;
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.IndexCount;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Visits the elements of one process instance, up to a number that one transaction can read. */
 public final class ElementSearch {
@@ -58,6 +60,15 @@ public final class ElementSearch {
                     .anyMatch(tokens -> waitsAt(tokens, node)))
             .toList()
         : List.of();
+  }
+
+  /** Returns the nodes at which {@code scope} has a token, including the joins where one waits. */
+  static Stream<FlowNode> streamPositions(Element scope) {
+    return Stream.concat(
+        scope.listLiveChildren(MAX_ELEMENT_COUNT).stream().map(Element::getNode),
+        scope.getDetails().getJoinTokensList().stream()
+            .map(tokens -> scope.getDefinition().process().getElement(tokens.getIndex()))
+            .map(flow -> ((SequenceFlow) flow).getTarget()));
   }
 
   static boolean waitsAt(IndexCount tokens, FlowNode gateway) {

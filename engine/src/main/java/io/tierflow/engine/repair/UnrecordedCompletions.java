@@ -94,15 +94,10 @@ final class UnrecordedCompletions {
         .contains(child)) {
       return true;
     }
-    Stream<FlowNode> positions =
-        Stream.concat(
-            scope.listLiveChildren(ElementSearch.MAX_ELEMENT_COUNT).stream().map(Element::getNode),
-            scope.getDetails().getJoinTokensList().stream()
-                .map(tokens -> scope.getDefinition().process().getElement(tokens.getIndex()))
-                .map(flow -> ((SequenceFlow) flow).getTarget()));
-    return positions.noneMatch(position ->
-        (position.equals(child) || getSuccessors(position).contains(child))
-            && !getCompletionSuccessors(child).contains(position));
+    return ElementSearch.streamPositions(scope)
+        .noneMatch(position ->
+            (position.equals(child) || getSuccessors(position).contains(child))
+                && !getCompletionSuccessors(child).contains(position));
   }
 
   /** Returns the children of {@code scope} that several concurrent tokens can pass. */

@@ -1,0 +1,102 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createEventSubProcess;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createSubProcess;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.RepairClient.createActivation;
+import static io.tierflow.engine.RepairClient.createMove;
+import static io.tierflow.engine.RepairClient.selectId;
+import static io.tierflow.engine.RepairClient.selectKey;
+import static io.tierflow.protocol.schema.Response.Status.FAILED_PRECONDITION;
+import static io.tierflow.protocol.schema.Response.Status.INVALID_ARGUMENT;
+import static io.tierflow.protocol.schema.Response.Status.NOT_FOUND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.ElementMove;
+import io.tierflow.protocol.schema.ElementView;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Modification;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Modifications that put a token on a parallel join. */
+class JoinModificationTest extends EngineFixture {
+  private final RepairClient repair = new RepairClient(client);
+
+  @ParameterizedTest
+  @CsvSource({"inclusiveGateway", "parallelGateway"})
+  void tokenAtAnEarlierJoinPreventsTheActivationOfAParallelJoin(String gatewayType) {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                    START,
+                    createNode("parallelGateway", "fork"),
+                    createTask("label"),
+                    createNode("parallelGateway", "join"),
+                    createTask("ship"))
+                + connectItems(
+                    "fork",
+                    createNode("parallelGateway", "split"),
+                    createTask("weigh"),
+                    createNode(gatewayType, "merge"),
+                    "join")
+                + connectItems("split", createTask("customs"), "merge"));
+    client.completeJob("weigh", "{}");
+    Modification.Builder move = createMove("label", "join").addTerminations(selectId("customs"));
+
+    assertRefused(key, move, "would fire without");
+    repair.modifyInstance(key, move.addTerminations(selectId("merge")));
+
+    client.completeJob("ship", "{}");
+    assertThat(client.isRunning(key)).isFalse();
+  }
+
+  @Test
+  void parallelJoinIsActivatedOnlyWithoutOtherTokensForIt() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                    START,
+                    createNode("parallelGateway", "fork"),
+                    createTask("label"),
+                    createNode("parallelGateway", "join"),
+                    createTask("ship"))
+                + connectItems("fork", createTask("customs"), "join"));
+    Modification.Builder move = createMove("label", "join");
+    Request.Builder creation = client.createInstanceRequest(PROCESS, "k", "{}");
+    creation.getCreateInstanceBuilder().addAllStartElementIds(List.of("customs", "join"));
+
+    assertThat(client.sendRequest(creation).getStatus()).isEqualTo(FAILED_PRECONDITION);
+    assertRefused(key, move, "would fire without");
+    assertRefused(key, createMove("customs", "join").mergeFrom(move.build()), "would fire once for each token");
+    client.completeJob("customs", "{}");
+    assertRefused(key, move, "would fire without");
+    repair.modifyInstance(key, move.addTerminations(selectId("join")));
+
+    client.completeJob("ship", "{}");
+    assertThat(client.isRunning(key)).isFalse();
+  }
+
+  private void assertRefused(long key, Modification.Builder modification, String cause) {
+    Request.Builder request = repair.createModifyRequest(key, modification);
+    repair.assertRejected(key, request, FAILED_PRECONDITION, cause);
+  }
+}
