@@ -1,36 +1,17 @@
 package io.tierflow.engine;
 
-import static io.tierflow.engine.Models.END;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
-import static io.tierflow.engine.Models.createBoundary;
-import static io.tierflow.engine.Models.createEventSubProcess;
-import static io.tierflow.engine.Models.createExtensions;
-import static io.tierflow.engine.Models.createLoop;
-import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
-import static io.tierflow.engine.Models.createSubProcess;
 import static io.tierflow.engine.Models.createTask;
-import static io.tierflow.engine.RepairClient.createActivation;
 import static io.tierflow.engine.RepairClient.createMove;
 import static io.tierflow.engine.RepairClient.selectId;
-import static io.tierflow.engine.RepairClient.selectKey;
 import static io.tierflow.protocol.schema.Response.Status.FAILED_PRECONDITION;
-import static io.tierflow.protocol.schema.Response.Status.INVALID_ARGUMENT;
-import static io.tierflow.protocol.schema.Response.Status.NOT_FOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.protocol.event.Event;
-import io.tierflow.protocol.schema.Activation;
-import io.tierflow.protocol.schema.ElementMove;
-import io.tierflow.protocol.schema.ElementView;
-import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.Response;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,7 +67,10 @@ class JoinModificationTest extends EngineFixture {
 
     assertThat(client.sendRequest(creation).getStatus()).isEqualTo(FAILED_PRECONDITION);
     assertRefused(key, move, "would fire without");
-    assertRefused(key, createMove("customs", "join").mergeFrom(move.build()), "would fire once for each token");
+    assertRefused(
+        key,
+        createMove("customs", "join").mergeFrom(move.build()),
+        "would fire once for each token");
     client.completeJob("customs", "{}");
     assertRefused(key, move, "would fire without");
     repair.modifyInstance(key, move.addTerminations(selectId("join")));
