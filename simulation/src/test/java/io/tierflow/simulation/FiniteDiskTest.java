@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 @Tag("simulation")
 class FiniteDiskTest {
   private static final int REGISTER_COUNT = 150;
+  private static final int JOB_COUNT = 40;
   private static final int PADDING_BYTES = 20_000;
 
   private final List<Long> registerKeys = new ArrayList<>();
@@ -121,31 +122,62 @@ class FiniteDiskTest {
     verifyRegisters(scenario);
   }
 
-  /** A nearly full disk refuses new work, but no result of a job. */
+  @Test
+  void resultsOfJobsDoNotFillANearlyFullDiskAndAreAcceptedOnceItHasSpace() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(1);
+    long registerKey = scenario.createRegister();
+
+    List<Long> refusedJobKeys = completeJobsOnFullDisks(scenario, scenario.cluster.getMachines());
+
+    assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
+    assertThat(refusedJobKeys).hasSizeBetween(1, JOB_COUNT - 1);
+    assertThat(scenario.callGateway(leader, Commands.setVariable(registerKey, "a", 1)).outcome())
+        .isEqualTo(Outcome.OVERLOADED);
+    assertThat(scenario.callGateway(leader, Commands.cancelInstance(registerKey)).outcome())
+        .isEqualTo(Outcome.OK);
+    for (Machine machine : scenario.cluster.getMachines()) {
+      machine.getDisk().getState().setCapacityBytes(MachineDisk.CAPACITY_BYTES);
+    }
+    scenario.runForMillis(500);
+    assertThat(refusedJobKeys).allMatch(jobKey -> completeJob(scenario, jobKey) == Outcome.OK);
+  }
+
+  /** Only the leader's disk makes a partition refuse results. */
   @Test
   @ExpectedFailure(message = "The stores exceed the disk's capacity")
-  void resultsOfJobsDoNotFillANearlyFullDisk() {
+  void resultsOfJobsDoNotFillTheNearlyFullDiskOfAFollower() {
     Scenario scenario = new Scenario(1, 3, 1);
-    Machine gateway = scenario.getLeader(1);
-    List<Long> jobKeys = Stream.generate(() -> createJob(scenario)).limit(40).toList();
-    for (Machine machine : scenario.cluster.getMachines()) {
+
+    completeJobsOnFullDisks(scenario, List.of(scenario.getFollowers(1).getFirst()));
+
+    assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
+  }
+
+  /** Returns the keys of the jobs whose completion was refused. */
+  private static List<Long> completeJobsOnFullDisks(Scenario scenario, List<Machine> machines) {
+    List<Long> jobKeys = Stream.generate(() -> createJob(scenario)).limit(JOB_COUNT).toList();
+    for (Machine machine : machines) {
       SimulatedStateStorage state = machine.getDisk().getState();
       state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES * 3 / 4);
     }
     scenario.runForMillis(3_000);
-
+    List<Long> refusedJobKeys = new ArrayList<>();
     for (long jobKey : jobKeys) {
-      ObjectNode variables =
-          Commands.createVariables("").put("receipt", Padding.createText(jobKey, PADDING_BYTES));
-      Request.Builder completion = Commands.completeJob(jobKey, 0);
-      completion
-          .getCompleteJobBuilder()
-          .setVariables(ByteString.copyFromUtf8(variables.toString()));
-      scenario.callGateway(gateway, completion);
+      if (completeJob(scenario, jobKey) == Outcome.OVERLOADED) {
+        refusedJobKeys.add(jobKey);
+      }
       scenario.runForMillis(500);
     }
+    return refusedJobKeys;
+  }
 
-    assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
+  private static Outcome completeJob(Scenario scenario, long jobKey) {
+    ObjectNode variables =
+        Commands.createVariables("").put("receipt", Padding.createText(jobKey, PADDING_BYTES));
+    Request.Builder completion = Commands.completeJob(jobKey, 0);
+    completion.getCompleteJobBuilder().setVariables(ByteString.copyFromUtf8(variables.toString()));
+    return scenario.callGateway(scenario.getLeader(1), completion).outcome();
   }
 
   private static long createJob(Scenario scenario) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -91,11 +92,17 @@ class FullDiskTest {
     }
   }
 
-  /** The failed write of the log or of a table ends the node, and only a supervisor restarts it. */
+  /**
+   * The failed write of the log or of a table ends the node, and only a supervisor restarts it.
+   * With a reserve, the outcome would depend on whether the next measurement of the disk, which
+   * refuses the calls, precedes that write.
+   */
   @Test
   @ExpectedFailure(message = "the node's process")
   void nodeOutlastsAnotherProgramThatFillsItsDisk() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 1, SETTINGS);
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.put("min-free-disk", "1B");
+    try (TestCluster cluster = new TestCluster(directory, 1, settings);
         CamundaClient client = cluster.openClient(0)) {
       DiskWorkload.deployProcess(client);
       long instanceKey = DiskWorkload.createInstance(client, 0);

@@ -11,11 +11,18 @@ public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
   private static final long INTERVAL_NANOS = 200_000_000;
 
+  /**
+   * What a node with default settings still writes after its last call: 128 MiB of write buffers,
+   * two log segments, and the compaction of one flushed file.
+   */
+  private static final long MAX_WORKING_BYTES = 256 << 20;
+
   private final LoopContext context;
   private final DiskSpace space;
   private final LongSupplier totalBytes;
   private final NodeCore core;
   private boolean nearlyFull;
+  private boolean exhausted;
 
   public DiskMonitor(LoopContext context, DiskSpace space, LongSupplier totalBytes, NodeCore core) {
     this.context = context;
@@ -42,6 +49,14 @@ public final class DiskMonitor {
           "The disk has {} MiB free; new instances and messages are {}",
           usableBytes >> 20,
           nearlyFull ? "refused" : "accepted again");
+    }
+    if (exhausted != (usableBytes < Math.min(space.getMinFreeBytes() / 2, MAX_WORKING_BYTES))) {
+      exhausted = !exhausted;
+      LOG.warn(
+          "The disk has {} MiB free; job results and variable updates are {}",
+          usableBytes >> 20,
+          exhausted ? "refused" : "accepted again");
+      core.setDiskExhausted(exhausted);
     }
     // The control group plans with what remains for new replicas and moved slots.
     long plannableBytes =

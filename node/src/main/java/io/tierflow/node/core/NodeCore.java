@@ -222,6 +222,10 @@ public final class NodeCore implements Network.Listener {
     replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskNearlyFull(nearlyFull));
   }
 
+  void setDiskExhausted(boolean isExhausted) {
+    replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskExhausted(isExhausted));
+  }
+
   void setRewriteDiskBytes(long byteCount) {
     clusterHealth.setRewriteDiskBytes(byteCount);
     Map<Integer, Long> peerBytesByNode = clusterHealth.getRewriteDiskBytesByNode();

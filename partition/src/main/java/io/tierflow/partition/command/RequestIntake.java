@@ -147,12 +147,26 @@ public final class RequestIntake {
           default -> 100;
         };
     // A retry may only be asking for its stored result.
-    if (queueSharePercent < 100
-        && state.environment.hasNearlyFullDisk(state.getPartitionId())
-        && !request.getIsRetry()) {
+    if (lacksDiskSpace(request) && !request.getIsRetry()) {
       return Response.Status.DISK_FULL;
     }
     return exceedsQueueShare(queueSharePercent) ? Response.Status.OVERLOADED : null;
+  }
+
+  /** Cancellations need no space, since they may be the only way to free some. */
+  private boolean lacksDiskSpace(Request request) {
+    return switch (request.getCommandCase()) {
+      case CREATE_INSTANCE, PUBLISH_MESSAGE, BROADCAST_SIGNAL ->
+          state.environment.hasNearlyFullDisk(state.getPartitionId());
+      case COMPLETE_JOB,
+          FAIL_JOB,
+          THROW_ERROR,
+          SET_VARIABLES,
+          COMPLETE_USER_TASK,
+          MODIFY_INSTANCE ->
+          state.environment.diskExhausted;
+      default -> false;
+    };
   }
 
   private boolean exceedsQueueShare(int percent) {

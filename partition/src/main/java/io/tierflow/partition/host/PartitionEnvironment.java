@@ -64,6 +64,7 @@ public final class PartitionEnvironment {
 
   public Metadata metadata = Metadata.getDefaultInstance();
   public boolean diskNearlyFull;
+  public boolean diskExhausted;
   public long rewriteDiskBytes = Long.MAX_VALUE;
   public Map<Integer, Long> peerRewriteDiskBytesByNode = Map.of();
 
