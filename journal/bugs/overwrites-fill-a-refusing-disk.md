@@ -1,4 +1,4 @@
-# Job results filled a disk that already refused new work (narrowed)
+# Job results filled a disk that already refused new work (open for followers)
 
 **Found by** an independent model tester. 0.4.0 has it too, from lower rates.
 
@@ -19,7 +19,7 @@ The first version also stopped waiting after any incomplete pass, although that 
 
 **Cost.** In that state, calls wait for a pass, and the node can count as stalled. The script served 18,555 completions in 50 s of the 30,000 that it offers, with at least 16 MiB free.
 
-**Remains.** The script still ended the node in one of three runs, after 13 s. That run began with 141 MiB free, the others with about 220, and they fell to 16 and 18 MiB.
+**After the first fix.** The script still ended the node in one of three runs, after 13 s. That run began with 141 MiB free, the others with about 220, and they fell to 16 and 18 MiB.
 A second independent model tester ended the node with another program's file that left 100 MiB of a reserve of 1 GiB.
 Samples of each directory's size, four a second and of one run each, show two causes:
 
@@ -30,10 +30,11 @@ Samples of each directory's size, four a second and of one run each, show two ca
 
 In the second case the calls never waited. By reading, the buffers' budget is an eighth of `min-free-disk`, here more than the free space, and flushes stop waiting after a pass that frees nothing.
 
-**Tried, not merged.** A leader refuses the calls that can store variables while its disk has less than 256 MiB free, or half of `min-free-disk` if that is less.
+**Second fix.** A leader refuses the calls that can store variables while its disk has less than 256 MiB free, or half of `min-free-disk` if that is less.
 In one run each, the first case kept 46 MiB free with 11,971 completions (12,193 without it). In the second the node kept running and served cancellations and queries, and refused every completion for the whole minute.
-The linters and the other simulations had not passed it in time. It does not protect a follower's disk, and a disk that stays below the limit drains only by cancellations.
+**Remains.** It does not protect a follower's disk, and a disk that stays below the limit drains only by cancellations.
 
-Results that add live records can still fill the disk, and so can garbage in a store that sends a snapshot.
+Timers and job activations still write, and so does a retry of an unanswered call. The disk can also fill with garbage in a store that sends a snapshot.
 
-**Test.** `CompactionSpaceTest.overwritesWaitForTheCompactionsOfANearlyFullDisk`. `FiniteDiskTest.resultsOfJobsDoNotFillANearlyFullDisk` is expected to fail; its results add records.
+**Test.** `CompactionSpaceTest.overwritesWaitForTheCompactionsOfANearlyFullDisk`. `FiniteDiskTest.resultsOfJobsDoNotFillANearlyFullDiskAndAreAcceptedOnceItHasSpace` was expected to fail before the second fix, and `resultsOfJobsDoNotFillTheNearlyFullDiskOfAFollower` is now.
+`FullDiskTest.nodeOutlastsAnotherProgramThatFillsItsDisk` runs without a reserve, since the refusal would make its outcome a race.
