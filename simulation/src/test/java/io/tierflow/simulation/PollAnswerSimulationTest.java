@@ -259,6 +259,26 @@ class PollAnswerSimulationTest {
     assertThat(pollUntilAnswered(leader).jobs()).as("jobs after the refusal").hasSize(3);
   }
 
+  /** Its refusal says that the jobs are available again, which only an answered return shows. */
+  @Test
+  @ExpectedFailure(message = "answers during the cut")
+  void pollWhoseWorkerIsNotStoredEndsDuringALastingCut() {
+    recordElements();
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(3);
+    Recorder poll = startNamedPoll(gateway, SELECTION);
+    boolean[] isCut = {false};
+    scenario.network.addFilter((from, _, envelope) -> {
+      isCut[0] |= envelope.getRequests().getRequestsList().stream().anyMatch(Request::hasUpdateJob);
+      return isCut[0] && from == gateway.getNodeId() ? Filter.DROP : Filter.PASS;
+    });
+
+    scenario.runForMillis(20_000);
+
+    assertThat(isCut[0]).isTrue();
+    assertThat(poll.answers).as("answers during the cut").containsExactly(Answer.REFUSED);
+  }
+
   /** The leader cannot tell a lost push from a delivered one whose confirmation is lost. */
   @Test
   @ExpectedFailure(message = "answer beside the lost push")

@@ -163,6 +163,21 @@ class LongStartTest extends OfferedLoadTestBase {
     assertThat(counts).containsOnlyKeys(Outcome.OK);
   }
 
+  /** The burst has reached the leader before its first steps show what it costs. */
+  @Test
+  @ExpectedFailure(message = "outcomes of the burst")
+  void burstBeyondItsDeadlineIsRefused() {
+    for (int step = 0; step < 40; step++) {
+      submitStarts(100, false);
+      fixture.runMillis(10);
+    }
+    fixture.runMillis(11_000);
+
+    assertThat(startCounts)
+        .as("outcomes of the burst")
+        .containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
+  }
+
   @Test
   void endlessStartsKeepNoOtherStartOfTheirProcessOut() {
     submitStarts(3, false);
