@@ -13,6 +13,7 @@ import io.tierflow.simulation.fault.Slowness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,9 +34,21 @@ class SlowNodeTest {
     long leadershipCount = countLeaderships(node);
 
     Runnable undo = slowness.slowDown(scenario.cluster, node);
-    waitUntilLeadsNothing(node);
+    long deadlineNanos = scenario.scheduler.getNowNanos() + HANDOVER_LIMIT.toNanos();
+    scenario.cluster.waitUntil(
+        "the handovers",
+        () -> countLeaderships(node) == 0 && streamPeerLeaders().count() == 7,
+        HANDOVER_LIMIT);
+    // Each partition beyond a peer's half permits one further election.
+    long termSum =
+        streamPeerLeaders().mapToLong(ReplicaStatus::term).sum()
+            + Math.abs(countLedPartitions(1) - 3);
+    scenario.cluster.waitUntil(
+        "the balance",
+        () -> countLedPartitions(1) == 3 && countLedPartitions(2) == 3,
+        Duration.ofNanos(deadlineNanos - scenario.scheduler.getNowNanos()));
     scenario.runForMillis(1_000);
-    long termSum = sumTerms();
+    assertThat(countLeaderships(node)).isZero();
     scenario.runForMillis(25_000);
 
     assertThat(sumTerms()).isEqualTo(termSum);
@@ -176,8 +189,22 @@ class SlowNodeTest {
     scenario.cluster.waitUntil("the handovers", () -> countLeaderships(node) == 0, HANDOVER_LIMIT);
   }
 
+  private Stream<ReplicaStatus> streamPeerLeaders() {
+    return Stream.of(1, 2).map(this::getNode).flatMap(SlowNodeTest::streamLeaders);
+  }
+
+  private long countLedPartitions(int nodeId) {
+    return streamLeaders(getNode(nodeId))
+        .filter(replica -> replica.groupId() != Scenario.CONTROL_GROUP_ID)
+        .count();
+  }
+
+  private static Stream<ReplicaStatus> streamLeaders(RunningNode node) {
+    return node.getReplicas().stream().filter(replica -> replica.role() == Role.LEADER);
+  }
+
   private static long countLeaderships(RunningNode node) {
-    return node.getReplicas().stream().filter(replica -> replica.role() == Role.LEADER).count();
+    return streamLeaders(node).count();
   }
 
   private long sumTerms() {
