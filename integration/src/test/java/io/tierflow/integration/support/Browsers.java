@@ -33,8 +33,13 @@ public final class Browsers {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+    // Selenium would choose any unused port, which can be that of a node during its restart.
+    ChromeDriverService service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(driver.get())
+            .usingPort(TestCluster.findFreeBasePort())
+            .build();
+    return new ChromeDriver(service, options);
   }
 
   private static Optional<File> findProgram(String name) {
