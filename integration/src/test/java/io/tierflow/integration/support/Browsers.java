@@ -5,12 +5,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.File;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Headless Chromium that reaches only loopback. */
 public final class Browsers {
+  /** All drivers share one range, because a range each would push the clusters' ports too high. */
+  private static final int BASE_PORT = TestCluster.findFreeBasePort();
+
+  private static final int DRIVER_PORT_COUNT = 90;
+  private static final AtomicInteger START_COUNT = new AtomicInteger();
+
   private Browsers() {}
 
   /** Aborts the test if the programs are missing. */
@@ -37,7 +44,7 @@ public final class Browsers {
     ChromeDriverService service =
         new ChromeDriverService.Builder()
             .usingDriverExecutable(driver.get())
-            .usingPort(TestCluster.findFreeBasePort())
+            .usingPort(BASE_PORT + START_COUNT.getAndIncrement() % DRIVER_PORT_COUNT)
             .build();
     return new ChromeDriver(service, options);
   }
