@@ -53,7 +53,7 @@ class BackupFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "0.4.0")
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
   @Order(2)
   void endsEachRestoredInstanceWithItsVariables(String release) throws Exception {
     getArchive(release).extractArchive(directory);

@@ -53,7 +53,7 @@ class BusyKeyFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   @Order(2)
   void deliversEachArchivedMessageOnceAndEndsEachInstance(String release) throws Exception {
     try (Reader reader = Files.newBufferedReader(getKeysFile(release))) {

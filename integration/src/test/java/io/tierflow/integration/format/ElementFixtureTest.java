@@ -38,21 +38,32 @@ class ElementFixtureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 1", "0.2.0, 2", "0.3.0, 3", "0.4.0, 4"})
+  @CsvSource({
+    "0.1.0, 1, false, 4",
+    "0.1.0, 1, true, 5",
+    "0.2.0, 2, false, 4",
+    "0.3.0, 3, false, 4",
+    "0.4.0, 4, false, 4",
+    "0.4.0, 4, true, 5",
+    "0.5.0, 5, false, 5"
+  })
   @Order(2)
-  void endsEachArchivedInstanceWithItsVariables(String release, int formatVersion)
-      throws Exception {
+  void endsEachArchivedInstanceWithItsVariables(
+      String release, int formatVersion, boolean isFinalized, int finalVersion) throws Exception {
     Path dataDirectory = directory.resolve("data");
     getArchive(release).extractArchive(dataDirectory);
     assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(formatVersion);
 
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(1_200))) {
       node.waitUntilServing();
+      if (isFinalized) {
+        node.runCommand("upgrade", "finalize");
+      }
       for (String location : FixtureNode.LOCATIONS) {
         Fixture.finishAll(node, location, ElementFixtures.ALL);
       }
     }
-    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(4);
+    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(finalVersion);
   }
 
   private static FixtureArchive getArchive(String release) {

@@ -36,7 +36,7 @@ class FeatureFixtureTest {
 
   /** Without the directory "history", the index is loaded from the stored events. */
   @ParameterizedTest
-  @CsvSource({"0.4.0, true", "0.4.0, false"})
+  @CsvSource({"0.4.0, true", "0.4.0, false", "0.5.0, true", "0.5.0, false"})
   @Order(2)
   void endsEachArchivedInstanceAndKeepsTheHistory(String release, boolean hasIndex)
       throws Exception {
