@@ -9,7 +9,7 @@ Those runs have no record, so I cannot prove that it was their cause.
 
 **Fix.** Such a lease counts as [gathered](gathered-job-is-denied.md) until its name is stored or its return is answered, from feature level 5. A poll without a job is refused only after the returns have been answered.
 
-**Cost.** An empty answer can wait for one commit of another node's poll. A node that stays cut off refuses such a poll only when its returns time out, usually after the client's own timeout. Its jobs then wait for their deadline, like those of a killed node.
+**Cost.** An empty answer can wait for one commit of another node's poll. A node that stays cut off [fails such a poll with an unknown outcome](poll-hangs-on-stopped-partition.md). Its jobs then wait for their deadline, like those of a killed node.
 
 **Not this bug.** In another record, a job was leased for a poll that had ended 50 ms before a kill of all nodes, and came back after exactly its timeout. It was [in transit](jobs-in-transit.md), and its lease was valid meanwhile.
 

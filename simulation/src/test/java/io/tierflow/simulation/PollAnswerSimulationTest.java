@@ -47,6 +47,7 @@ class PollAnswerSimulationTest {
   private static final class Recorder implements JobReceiver {
     final List<Answer> answers = new ArrayList<>();
     boolean isRelocated;
+    boolean hasUnknownOutcome;
     String workerName = "";
 
     @Override
@@ -61,6 +62,12 @@ class PollAnswerSimulationTest {
 
     @Override
     public void onUnconfirmedBacklog() {
+      answers.add(Answer.REFUSED);
+    }
+
+    @Override
+    public void onUnreturnedJobs() {
+      hasUnknownOutcome = true;
       answers.add(Answer.REFUSED);
     }
 
@@ -259,9 +266,7 @@ class PollAnswerSimulationTest {
     assertThat(pollUntilAnswered(leader).jobs()).as("jobs after the refusal").hasSize(3);
   }
 
-  /** Its refusal says that the jobs are available again, which only an answered return shows. */
   @Test
-  @ExpectedFailure(message = "answers during the cut")
   void pollWhoseWorkerIsNotStoredEndsDuringALastingCut() {
     recordElements();
     Machine gateway = scenario.getFollowers(1).getFirst();
@@ -277,6 +282,7 @@ class PollAnswerSimulationTest {
 
     assertThat(isCut[0]).isTrue();
     assertThat(poll.answers).as("answers during the cut").containsExactly(Answer.REFUSED);
+    assertThat(poll.hasUnknownOutcome).isTrue();
   }
 
   /** The leader cannot tell a lost push from a delivered one whose confirmation is lost. */

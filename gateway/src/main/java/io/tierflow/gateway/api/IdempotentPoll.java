@@ -256,10 +256,16 @@ final class IdempotentPoll implements JobListener {
 
   @Override
   public void onFailure(CallResult failure) {
-    if (state != State.ENDED) {
-      releaseClaim();
-      client.onFailure(failure);
+    if (state == State.ENDED) {
+      return;
     }
+    if (failure.equals(WorkerCall.UNRETURNED_JOBS)) {
+      // The call may still have leases, and therefore keeps its claim.
+      state = State.ENDED;
+    } else {
+      releaseClaim();
+    }
+    client.onFailure(failure);
   }
 
   /** In the other states, the result of the running command ends the call. */

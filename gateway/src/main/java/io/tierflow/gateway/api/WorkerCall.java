@@ -30,6 +30,13 @@ public final class WorkerCall {
           Outcome.UNAVAILABLE,
           "The poll's jobs could not be sent within their timeout, or their partition did not store"
               + " the worker's name. They are available again; retry, or raise 'timeout'");
+
+  /** Not {@code UNAVAILABLE}, which would promise that the poll has left no lease. */
+  static final CallResult UNRETURNED_JOBS =
+      CallResult.createRepeatableTimeout(
+          "The outcome is unknown: a partition has leased jobs for the poll, and has not confirmed"
+              + " their return. They were not sent, and may wait for their timeout; poll again");
+
   private static final CallResult LATE_ANSWER =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
@@ -166,13 +173,21 @@ public final class WorkerCall {
     returnJobsAndRun(jobs, () -> listener.onFailure(failure));
   }
 
-  /** {@code onReturned} runs on the I/O thread once the partitions have answered all returns. */
+  /**
+   * {@code onReturned} runs on the I/O thread once the partitions have answered all returns. During
+   * an outage, the poll fails with {@link #UNRETURNED_JOBS} instead.
+   */
   void returnJobsAndRun(List<LeasedJob> jobs, Runnable onReturned) {
     if (jobs.isEmpty()) {
       onReturned.run();
     } else {
-      bridge.runOnCore(core -> core.returnJobs(jobs, () -> replies.addReply(onReturned)));
+      bridge.runOnCore(core ->
+          core.returnJobs(jobs, () -> replies.addReply(onReturned), this::failUnreturnedJobs));
     }
+  }
+
+  private void failUnreturnedJobs() {
+    replies.addReply(() -> listener.onFailure(UNRETURNED_JOBS));
   }
 
   private void runWithHandle(Consumer<JobHandle> action) {
@@ -215,6 +230,11 @@ public final class WorkerCall {
     @Override
     public void onMissedJobs() {
       replies.addReply(() -> listener.onFailure(MISSED_JOBS));
+    }
+
+    @Override
+    public void onUnreturnedJobs() {
+      failUnreturnedJobs();
     }
 
     @Override

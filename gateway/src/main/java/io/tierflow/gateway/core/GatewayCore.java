@@ -238,6 +238,11 @@ public final class GatewayCore {
     jobs.returnJobs(undeliveredJobs, onReturned);
   }
 
+  /** See {@link JobBroker#returnJobs(List, Runnable, Runnable)}. */
+  public void returnJobs(List<LeasedJob> undeliveredJobs, Runnable onReturned, Runnable onOutage) {
+    jobs.returnJobs(undeliveredJobs, onReturned, onOutage);
+  }
+
   /** See {@link JobBroker#settleJobs}. */
   public void settleJobs(List<LeasedJob> assignedJobs) {
     jobs.settleJobs(assignedJobs);

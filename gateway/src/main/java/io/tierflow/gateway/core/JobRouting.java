@@ -55,6 +55,11 @@ final class JobRouting implements JobHost {
   }
 
   @Override
+  public boolean isServing(int slot) {
+    return router.isServing(slot);
+  }
+
+  @Override
   public EventLoop.Timer scheduleTask(long delayNanos, Runnable task) {
     return context.scheduleTask(delayNanos, task);
   }

@@ -16,7 +16,6 @@ import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.protocol.schema.WorkerMix;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,11 +38,14 @@ public final class JobBroker {
   /** The Java client's inbound limit of 5 MiB, minus space for the fields that the gateway adds. */
   private static final int MAX_JOB_BYTES = (5 << 20) - (16 << 10);
 
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  private static final long TICK_MILLIS = 100;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(TICK_MILLIS);
   private static final int TICKS_PER_STREAM_REVIEW = 50;
 
-  /** After 5 s without any leader, the workers are served sooner by another node. */
-  private static final int MAX_UNSERVED_TICKS = 50;
+  /** After this long without a leader, the workers are served sooner by another node. */
+  static final long MAX_UNSERVED_MILLIS = 5_000;
+
+  private static final long MAX_UNSERVED_TICKS = MAX_UNSERVED_MILLIS / TICK_MILLIS;
 
   final LeaseLedger ledger;
   final Deliveries deliveries;
@@ -448,23 +450,17 @@ public final class JobBroker {
       deliveries.forgetLease(job.getLease());
       ledger.returnLease(job.getLease());
     }
-    runWhenSettled(jobs, onReturned);
+    ledger.runWhenSettled(jobs, onReturned);
     tickTimer.runWithin(TICK_NANOS);
   }
 
-  /** Runs {@code onSettled} in a later task, unless {@code jobs} is empty. */
-  void runWhenSettled(List<LeasedJob> jobs, Runnable onSettled) {
-    Set<Lease> running = new HashSet<>();
-    jobs.forEach(job -> running.add(job.getLease()));
-    for (LeasedJob job : jobs) {
-      ledger.runWhenSettled(
-          job.getLease(),
-          () -> {
-            if (running.remove(job.getLease()) && running.isEmpty()) {
-              host.deferCallback(onSettled);
-            }
-          });
-    }
+  /**
+   * Runs {@code onOutage} instead of {@code onReturned} if an {@link OutageTimer} expires first.
+   * The returns continue. {@code jobs} must not be empty.
+   */
+  public void returnJobs(List<LeasedJob> jobs, Runnable onReturned, Runnable onOutage) {
+    OutageTimer outageTimer = new OutageTimer(host, jobs, () -> host.deferCallback(onOutage));
+    returnJobs(jobs, outageTimer.wrapCompletion(onReturned));
   }
 
   /**

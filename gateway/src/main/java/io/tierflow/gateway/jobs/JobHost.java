@@ -28,6 +28,9 @@ public interface JobHost {
 
   int getFeatureLevel();
 
+  /** Returns whether the leader of the partition that owns {@code slot} is believed to serve. */
+  boolean isServing(int slot);
+
   EventLoop.Timer scheduleTask(long delayNanos, Runnable task);
 
   EarliestTimer createTimer(Runnable action);

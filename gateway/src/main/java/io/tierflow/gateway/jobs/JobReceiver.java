@@ -33,6 +33,11 @@ public interface JobReceiver {
     onUnconfirmedBacklog();
   }
 
+  /** Replaces {@link #onMissedJobs} if the jobs may stay leased, since a leader is unreachable. */
+  default void onUnreturnedJobs() {
+    onMissedJobs();
+  }
+
   /** The gateway ended a stream or refused a new worker. The worker should use another node. */
   default void onStreamClosed() {}
 

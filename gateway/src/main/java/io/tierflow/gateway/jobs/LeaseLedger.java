@@ -1,6 +1,7 @@
 package io.tierflow.gateway.jobs;
 
 import io.tierflow.protocol.schema.Lease;
+import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ReturnJob;
 import java.util.ArrayList;
@@ -113,6 +114,21 @@ final class LeaseLedger {
       listener.run();
     } else {
       listeners.add(listener);
+    }
+  }
+
+  /** Runs {@code onSettled} in a later task, unless {@code jobs} is empty. */
+  void runWhenSettled(List<LeasedJob> jobs, Runnable onSettled) {
+    Set<Lease> running = new HashSet<>();
+    jobs.forEach(job -> running.add(job.getLease()));
+    for (LeasedJob job : jobs) {
+      runWhenSettled(
+          job.getLease(),
+          () -> {
+            if (running.remove(job.getLease()) && running.isEmpty()) {
+              host.deferCallback(onSettled);
+            }
+          });
     }
   }
 

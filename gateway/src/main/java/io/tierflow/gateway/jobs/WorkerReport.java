@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * gateway knows the name, and the result can pass another one. See journal/event-log.md.
  */
 final class WorkerReport {
-  private static final long MAX_TIMEOUT_MILLIS = 10_000;
+  static final long MAX_TIMEOUT_MILLIS = 10_000;
 
   private final JobHost host;
   private final Worker worker;
@@ -28,6 +28,9 @@ final class WorkerReport {
   private final Set<LeasedJob> deliverableJobs;
   private final Set<LeasedJob> pendingJobs = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer gatherTimer;
+
+  /** Null for a stream, whose client waits for no answer. */
+  private @Nullable OutageTimer outageTimer;
 
   private WorkerReport(JobHost host, Worker worker, List<LeasedJob> jobs, Runnable onNoJob) {
     this.host = host;
@@ -43,6 +46,7 @@ final class WorkerReport {
    * Passes {@code jobs}, which {@code worker} has just taken, to its receiver in a later task. A
    * job is returned instead if its name is not stored in time, or its lease or its stream has
    * ended. If that leaves none, {@code onNoJob} runs once the partitions have answered the returns.
+   * During an outage, a poll gets {@link JobReceiver#onUnreturnedJobs} instead.
    */
   static void deliverJobs(JobHost host, Worker worker, List<LeasedJob> jobs, Runnable onNoJob) {
     for (LeasedJob job : jobs) {
@@ -72,6 +76,9 @@ final class WorkerReport {
           timeoutMillis,
           result -> onResult(job, result));
     }
+    if (worker instanceof PollWorker) {
+      outageTimer = new OutageTimer(host, takenJobs, this::abortReport);
+    }
     limitGathering();
   }
 
@@ -99,18 +106,31 @@ final class WorkerReport {
     }
   }
 
-  private void finishReport() {
+  private void abortReport() {
+    stopWaiting(deliverableJobs);
+    host.deferCallback(worker.receiver::onUnreturnedJobs);
+  }
+
+  private void stopWaiting(Set<LeasedJob> jobsToReturn) {
     if (gatherTimer != null) {
       gatherTimer.cancel();
     }
+    returnJobs(List.copyOf(jobsToReturn));
+    pendingJobs.clear();
+  }
+
+  private void finishReport() {
     boolean isLate =
         host.getNanos() >= expiryNanos || (worker instanceof StreamWorker && worker.isClosed());
-    returnJobs(List.copyOf(isLate ? deliverableJobs : pendingJobs));
-    pendingJobs.clear();
+    stopWaiting(isLate ? deliverableJobs : pendingJobs);
     List<LeasedJob> jobs = List.copyOf(deliverableJobs);
     if (jobs.isEmpty()) {
-      worker.subscription.broker.runWhenSettled(takenJobs, onNoJob);
+      worker.subscription.broker.ledger.runWhenSettled(
+          takenJobs, outageTimer == null ? onNoJob : outageTimer.wrapCompletion(onNoJob));
       return;
+    }
+    if (outageTimer != null) {
+      outageTimer.cancel();
     }
     if (!worker.receiver.defersSettlement()) {
       worker.subscription.broker.settleJobs(jobs);
