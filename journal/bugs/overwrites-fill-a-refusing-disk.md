@@ -1,4 +1,4 @@
-# Job results filled a disk that already refused new work (open for followers)
+# Job results filled a disk that already refused new work (open for small results)
 
 **Found by** an independent model tester. 0.4.0 has it too, from lower rates.
 
@@ -32,9 +32,20 @@ In the second case the calls never waited. By reading, the buffers' budget is an
 
 **Second fix.** A leader refuses the calls that can store variables while its disk has less than 256 MiB free, or half of `min-free-disk` if that is less.
 In one run each, the first case kept 46 MiB free with 11,971 completions (12,193 without it). In the second the node kept running and served cancellations and queries, and refused every completion for the whole minute.
-**Remains.** It does not protect a follower's disk, and a disk that stays below the limit drains only by cancellations.
+It did not protect a follower's disk, and it [stopped the small results that free space](exhausted-disk-stops-small-results.md).
 
-Timers and job activations still write, and so does a retry of an unanswered call. The disk can also fill with garbage in a store that sends a snapshot.
+**Third fix.** From feature level 5 a node announces its exhausted disk at its next sample, and every partition with a replica on it refuses such calls of over 1 KiB.
+Three nodes, 6,000 results of 100 KB, one run each:
 
-**Test.** `CompactionSpaceTest.overwritesWaitForTheCompactionsOfANearlyFullDisk`. `FiniteDiskTest.resultsOfJobsDoNotFillANearlyFullDiskAndAreAcceptedOnceItHasSpace` was expected to fail before the second fix, and `resultsOfJobsDoNotFillTheNearlyFullDiskOfAFollower` is now.
+| Follower's disk | Before | After |
+| --- | --- | --- |
+| 100 MiB free of a reserve of 1 GiB | Exit code 70 | Runs, with 67 MiB free |
+| 406 MiB in all, with a reserve of 256 MiB, and 9,000 results | Runs, with at least 51 MiB free | Half of the results are refused, with at least 88 MiB free. Small results end the instances, and creations are accepted again |
+
+**Cost.** One follower's disk now stops the large results of all its partitions until it has space, is drained or is stopped. Those partitions already refused all new work.
+
+**Remains.** Very many small results, timers, activations and the retry of an unanswered call still write. The disk can also fill with garbage in a store that sends a snapshot.
+
+**Test.** `CompactionSpaceTest.overwritesWaitForTheCompactionsOfANearlyFullDisk`, `NearlyFullAnnouncementTest`, and the two `resultsOfJobsDoNotFill` tests of `FiniteDiskTest`, each of which was expected to fail before its fix.
+`FiniteDiskTest.smallResultsOfJobsDoNotFillAnExhaustedDisk` is expected to fail.
 `FullDiskTest.nodeOutlastsAnotherProgramThatFillsItsDisk` runs without a reserve, since the refusal would make its outcome a race.

@@ -17,6 +17,7 @@ import io.tierflow.runtime.testing.SimulatedStateStorage;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ class FiniteDiskTest {
   private static final int REGISTER_COUNT = 150;
   private static final int JOB_COUNT = 40;
   private static final int PADDING_BYTES = 20_000;
+  private static final int SMALL_PADDING_BYTES = 600;
 
   private final List<Long> registerKeys = new ArrayList<>();
 
@@ -132,24 +134,46 @@ class FiniteDiskTest {
 
     assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
     assertThat(refusedJobKeys).hasSizeBetween(1, JOB_COUNT - 1);
-    assertThat(scenario.callGateway(leader, Commands.setVariable(registerKey, "a", 1)).outcome())
+    assertThat(scenario.callGateway(leader, Padding.setVariable(registerKey, 1)).outcome())
         .isEqualTo(Outcome.OVERLOADED);
+    assertThat(storePollResult(scenario, PADDING_BYTES)).isEqualTo(Outcome.OVERLOADED);
+    assertThat(storePollResult(scenario, SMALL_PADDING_BYTES)).isEqualTo(Outcome.OK);
+    assertThat(completeJob(scenario, refusedJobKeys.removeLast(), SMALL_PADDING_BYTES))
+        .isEqualTo(Outcome.OK);
     assertThat(scenario.callGateway(leader, Commands.cancelInstance(registerKey)).outcome())
         .isEqualTo(Outcome.OK);
     for (Machine machine : scenario.cluster.getMachines()) {
       machine.getDisk().getState().setCapacityBytes(MachineDisk.CAPACITY_BYTES);
     }
-    scenario.runForMillis(500);
+    announceDisks(scenario);
     assertThat(refusedJobKeys).allMatch(jobKey -> completeJob(scenario, jobKey) == Outcome.OK);
   }
 
-  /** Only the leader's disk makes a partition refuse results. */
   @Test
-  @ExpectedFailure(message = "The stores exceed the disk's capacity")
   void resultsOfJobsDoNotFillTheNearlyFullDiskOfAFollower() {
     Scenario scenario = new Scenario(1, 3, 1);
 
-    completeJobsOnFullDisks(scenario, List.of(scenario.getFollowers(1).getFirst()));
+    List<Long> refusedJobKeys =
+        completeJobsOnFullDisks(scenario, List.of(scenario.getFollowers(1).getFirst()));
+
+    assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
+    assertThat(refusedJobKeys).hasSizeBetween(1, JOB_COUNT - 1);
+    assertThat(completeJob(scenario, refusedJobKeys.getFirst(), SMALL_PADDING_BYTES))
+        .isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  @ExpectedFailure(message = "The stores exceed the disk's capacity")
+  void smallResultsOfJobsDoNotFillAnExhaustedDisk() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    List<Long> jobKeys = Stream.generate(() -> createJob(scenario)).limit(JOB_COUNT).toList();
+    SimulatedStateStorage state = scenario.getFollowers(1).getFirst().getDisk().getState();
+    state.setCapacityBytes(state.getUsedBytes() + JOB_COUNT * SMALL_PADDING_BYTES / 2);
+
+    for (long jobKey : jobKeys) {
+      announceDisks(scenario);
+      completeJob(scenario, jobKey, SMALL_PADDING_BYTES);
+    }
 
     assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
   }
@@ -167,17 +191,44 @@ class FiniteDiskTest {
       if (completeJob(scenario, jobKey) == Outcome.OVERLOADED) {
         refusedJobKeys.add(jobKey);
       }
-      scenario.runForMillis(500);
+      announceDisks(scenario);
     }
     return refusedJobKeys;
   }
 
+  /** Runs for 500 ms, with the samples of a real node's monitoring. */
+  private static void announceDisks(Scenario scenario) {
+    for (int sample = 0; sample < 2; sample++) {
+      scenario.cluster.getRunningNodes().forEach(RunningNode::announceEngines);
+      scenario.runForMillis(250);
+    }
+  }
+
   private static Outcome completeJob(Scenario scenario, long jobKey) {
+    return completeJob(scenario, jobKey, PADDING_BYTES);
+  }
+
+  private static Outcome completeJob(Scenario scenario, long jobKey, int paddingBytes) {
     ObjectNode variables =
-        Commands.createVariables("").put("receipt", Padding.createText(jobKey, PADDING_BYTES));
+        Commands.createVariables("").put("receipt", Padding.createText(jobKey, paddingBytes));
     Request.Builder completion = Commands.completeJob(jobKey, 0);
     completion.getCompleteJobBuilder().setVariables(ByteString.copyFromUtf8(variables.toString()));
     return scenario.callGateway(scenario.getLeader(1), completion).outcome();
+  }
+
+  private static Outcome storePollResult(Scenario scenario, int paddingBytes) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getStorePollResultBuilder()
+        .setJobType("work")
+        .getResultBuilder()
+        .addJobsBuilder()
+        .setVariables(ByteString.copyFromUtf8(Padding.createText(1, paddingBytes)));
+    List<CallResult> results = new ArrayList<>();
+    StockWorkerModel.callGateway(
+        scenario.getLeader(1),
+        gateway -> gateway.submitRequest(request.build(), 20_000, "poll", results::add));
+    return scenario.waitForResult(results).outcome();
   }
 
   private static long createJob(Scenario scenario) {

@@ -53,7 +53,7 @@ public final class DiskMonitor {
     if (exhausted != (usableBytes < Math.min(space.getMinFreeBytes() / 2, MAX_WORKING_BYTES))) {
       exhausted = !exhausted;
       LOG.warn(
-          "The disk has {} MiB free; job results and variable updates are {}",
+          "The disk has {} MiB free; large job results and variable updates are {}",
           usableBytes >> 20,
           exhausted ? "refused" : "accepted again");
       core.setDiskExhausted(exhausted);

@@ -84,6 +84,7 @@ public final class NodeCore implements Network.Listener {
   private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
   private Set<Integer> nearlyFullNodeIds = Set.of();
+  private Set<Integer> exhaustedNodeIds = Set.of();
   private boolean diskNearlyFull;
   private boolean warmingUp;
   private boolean hasLedPartition;
@@ -223,6 +224,7 @@ public final class NodeCore implements Network.Listener {
   }
 
   void setDiskExhausted(boolean isExhausted) {
+    clusterHealth.setDiskExhausted(isExhausted);
     replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskExhausted(isExhausted));
   }
 
@@ -442,9 +444,12 @@ public final class NodeCore implements Network.Listener {
 
   private void updateNearlyFullNodes() {
     Set<Integer> nodeIds = clusterHealth.findNearlyFullNodeIds(metadata);
-    if (!nodeIds.equals(nearlyFullNodeIds)) {
+    Set<Integer> exhaustedIds = clusterHealth.findExhaustedNodeIds(nodeIds);
+    if (!nodeIds.equals(nearlyFullNodeIds) || !exhaustedIds.equals(exhaustedNodeIds)) {
       nearlyFullNodeIds = nodeIds;
-      replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setNearlyFullNodeIds(nodeIds));
+      exhaustedNodeIds = exhaustedIds;
+      replicaLoops.runOnPartitionLoops(
+          loop -> loop.getPartitions().setNearlyFullNodeIds(nodeIds, exhaustedIds));
     }
   }
 

@@ -30,6 +30,9 @@ public final class ClusterHealthTracker implements ClusterHealth {
   /** Longer than an interval and a failover together, so that an election changes nothing. */
   private static final long TIMEOUT_NANOS = 3_000_000_000L;
 
+  /** The level from which announcements have {@code disk_exhausted}. */
+  private static final int DISK_EXHAUSTED_LEVEL = 5;
+
   private final LoopContext context;
   private final long startNanos;
   private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
@@ -37,7 +40,9 @@ public final class ClusterHealthTracker implements ClusterHealth {
   private final Map<Integer, Long> leaderNanosByGroup = new HashMap<>();
   private final Map<Integer, Boolean> isDiskNearlyFullByNode = new HashMap<>();
   private final Map<Integer, Long> rewriteDiskBytesByNode = new HashMap<>();
+  private final Map<Integer, Boolean> isDiskExhaustedByNode = new HashMap<>();
   private boolean isDiskNearlyFull;
+  private boolean isDiskExhausted;
   private long rewriteDiskBytes;
   private long nextAnnouncementNanos;
   private @Nullable Long firstPeerAnnouncementNanos;
@@ -70,6 +75,7 @@ public final class ClusterHealthTracker implements ClusterHealth {
             .setQueryId(ANNOUNCEMENT_QUERY_ID)
             .setNodeId(context.nodeId())
             .setDiskNearlyFull(isDiskNearlyFull)
+            .setDiskExhausted(isDiskExhausted && metadata.getFeatureLevel() >= DISK_EXHAUSTED_LEVEL)
             .setRewriteDiskBytes(rewriteDiskBytes);
     StatusCollector.addStatuses(status, List.of(), engines);
     replicas.stream()
@@ -131,6 +137,19 @@ public final class ClusterHealthTracker implements ClusterHealth {
         && (announcedNanosByNode.isEmpty() || isNodeReachable(member.getNodeId()));
   }
 
+  /** Call on each change. It is announced early, because the leaders' writes use up the rest. */
+  public void setDiskExhausted(boolean isExhausted) {
+    isDiskExhausted = isExhausted;
+    nextAnnouncementNanos = context.loop().getMonotonicNanos();
+  }
+
+  /** Returns those of {@code nodeIds} whose last announcement reported an exhausted disk. */
+  public Set<Integer> findExhaustedNodeIds(Set<Integer> nodeIds) {
+    return nodeIds.stream()
+        .filter(nodeId -> isDiskExhaustedByNode.getOrDefault(nodeId, false))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   public void setRewriteDiskBytes(long byteCount) {
     rewriteDiskBytes = byteCount;
   }
@@ -145,6 +164,7 @@ public final class ClusterHealthTracker implements ClusterHealth {
   public void onAnnouncement(NodeStatus status) {
     rewriteDiskBytesByNode.put(status.getNodeId(), status.getRewriteDiskBytes());
     isDiskNearlyFullByNode.put(status.getNodeId(), status.getDiskNearlyFull());
+    isDiskExhaustedByNode.put(status.getNodeId(), status.getDiskExhausted());
     long nowNanos = context.loop().getMonotonicNanos();
     announcedNanosByNode.put(status.getNodeId(), nowNanos);
     if (firstPeerAnnouncementNanos == null && status.getNodeId() != context.nodeId()) {

@@ -37,6 +37,12 @@ public final class RequestIntake {
   /** A shorter queue drains before senders repeat, so identifying commands would only cost time. */
   private static final int MIN_QUEUED_COUNT_FOR_MERGING = 128;
 
+  /**
+   * A result up to this size writes about as much as its step. It passes an exhausted disk, so that
+   * instances still end and free space.
+   */
+  private static final int MAX_SMALL_RESULT_BYTES = 1 << 10;
+
   private record SlotCommandId(int slot, Object identity) {}
 
   private final Set<SlotCommandId> queuedSlotCommandIds = new HashSet<>();
@@ -163,8 +169,10 @@ public final class RequestIntake {
           THROW_ERROR,
           SET_VARIABLES,
           COMPLETE_USER_TASK,
-          MODIFY_INSTANCE ->
-          state.environment.diskExhausted;
+          MODIFY_INSTANCE,
+          STORE_POLL_RESULT ->
+          state.environment.hasExhaustedDisk(state.getPartitionId())
+              && request.getSerializedSize() > MAX_SMALL_RESULT_BYTES;
       default -> false;
     };
   }

@@ -78,8 +78,10 @@ public final class PartitionEnvironment {
   /** The size of the committed mutations that wait for their upload into a backup. */
   public long backupBacklogBytes;
 
-  private final BitSet partitionsWithFullReplica = new BitSet();
+  private BitSet partitionsWithFullReplica = new BitSet();
+  private BitSet partitionsWithExhaustedReplica = new BitSet();
   private Set<Integer> nearlyFullNodeIds = Set.of();
+  private Set<Integer> exhaustedNodeIds = Set.of();
 
   public PartitionEnvironment(
       LoopContext context,
@@ -109,23 +111,34 @@ public final class PartitionEnvironment {
     updatePartitionsWithFullReplica();
   }
 
-  public void setNearlyFullNodeIds(Set<Integer> nodeIds) {
+  public void setNearlyFullNodeIds(Set<Integer> nodeIds, Set<Integer> exhaustedIds) {
     nearlyFullNodeIds = nodeIds;
+    exhaustedNodeIds = exhaustedIds;
     updatePartitionsWithFullReplica();
   }
 
   private void updatePartitionsWithFullReplica() {
-    partitionsWithFullReplica.clear();
+    partitionsWithFullReplica = findPartitionsWithReplicaOn(nearlyFullNodeIds);
+    partitionsWithExhaustedReplica = findPartitionsWithReplicaOn(exhaustedNodeIds);
+  }
+
+  private BitSet findPartitionsWithReplicaOn(Set<Integer> nodeIds) {
+    BitSet partitionIds = new BitSet();
     metadata.getGroupsList().stream()
         .filter(group ->
             group.getTarget().getReplicasList().stream()
-                .anyMatch(replica -> nearlyFullNodeIds.contains(replica.getNodeId())))
-        .forEach(group -> partitionsWithFullReplica.set(group.getGroupId()));
+                .anyMatch(replica -> nodeIds.contains(replica.getNodeId())))
+        .forEach(group -> partitionIds.set(group.getGroupId()));
+    return partitionIds;
   }
 
   /** A follower stores all that its leader accepts, so its disk counts as much as the leader's. */
   public boolean hasNearlyFullDisk(int partitionId) {
     return diskNearlyFull || partitionsWithFullReplica.get(partitionId);
+  }
+
+  public boolean hasExhaustedDisk(int partitionId) {
+    return diskExhausted || partitionsWithExhaustedReplica.get(partitionId);
   }
 
   /**
