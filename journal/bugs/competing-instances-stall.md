@@ -18,6 +18,7 @@ A channel whose first message is not deferred advances by itself, so nobody need
 
 **Cost.** One command per registration behind another instance while a message is buffered. A deferred message costs one command, and a read and a command for each of up to 128 competitors.
 
-**Open.** By reading, two kinds of subscriber still learn a later bound from a resend: those beyond the 128 that a group lists, and those of a name that yields to an older message of another name with the same key.
+**Open.** Two kinds of subscriber still learn a later bound from a resend: those beyond the 128 that a group lists, and those of a name that yields to an older message of another name with the same key.
+The second is known only from reading. With 70 instances per key all 140 creations are answered within 200 ms, and with 130 only one of 260: `over128InstancesThatCompeteForTwoKeysNeedNoResend` is expected to fail.
 
 **Tests.** `KeyOrderLimitTest.instancesThatCompeteForTwoKeysNeedNoResend` and `manyInstancesThatCompeteForTwoKeysNeedNoResend`.

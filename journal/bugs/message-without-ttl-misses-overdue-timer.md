@@ -67,4 +67,4 @@ The wait is not announced if:
 In each case the key's slot has the same inputs as without the instance, so only the first choice above could close it.
 The channel's queue also sorts only within 16 subscribers of either end, so among more timers of one key with mixed durations, one can count as due later.
 
-**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`. `publicationWaitsForATimerWhoseAnnouncementIsLostInTheOutage` is expected to fail.
+**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`. `publicationWaitsForATimerWhoseAnnouncementIsLostInTheOutage` and `publicationWaitsForTheTimerOfAnItemWhoseSiblingEndsAfterItsTrial` are expected to fail.

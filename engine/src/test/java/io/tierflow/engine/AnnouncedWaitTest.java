@@ -315,6 +315,34 @@ class AnnouncedWaitTest extends EngineFixture {
   }
 
   @Test
+  @ExpectedFailure(message = "jobs behind the multi-instance")
+  void publicationWaitsForTheTimerOfAnItemWhoseSiblingEndsAfterItsTrial() {
+    assertPublicationWaitsForAnItemsTimer("[1,2]");
+  }
+
+  @Test
+  void publicationWaitsForTheTimerOfTheOnlyItem() {
+    assertPublicationWaitsForAnItemsTimer("[1]");
+  }
+
+  /** Only the first item's job stays open, until its timer interrupts it. */
+  private void assertPublicationWaitsForAnItemsTimer(String items) {
+    String body =
+        connectItems(createNode("startEvent", "itemStart"), createTask("work"))
+            + createBoundary("late", "work", true, TIMER);
+    String loop = createNode("subProcess", "each", Models.createLoop(false, "", ""), body);
+    deployAndStart(
+        "{'key':'k','items':" + items + "}", connectItems(START, loop, SET_KEY, WAIT, RECEIVED));
+    cluster.runFor(100);
+    client.activateJobs("work").stream().skip(1).forEach(job -> client.completeJob(job, "{}"));
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).as("jobs behind the multi-instance").hasSize(1);
+  }
+
+  @Test
   void publicationWaitsForATimerWhoseStepStartsACompensation() {
     String compensate = "<compensateEventDefinition/>";
     deployAndStart(

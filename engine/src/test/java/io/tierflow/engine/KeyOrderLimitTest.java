@@ -132,6 +132,17 @@ class KeyOrderLimitTest extends EngineFixture {
 
   @Test
   void manyInstancesThatCompeteForTwoKeysNeedNoResend() {
+    assertCompetitorsNeedNoResend(10);
+  }
+
+  /** A channel sends its bound only to the 128 subscribers that its group lists. */
+  @Test
+  @ExpectedFailure(message = "answers before a resend")
+  void over128InstancesThatCompeteForTwoKeysNeedNoResend() {
+    assertCompetitorsNeedNoResend(130);
+  }
+
+  private void assertCompetitorsNeedNoResend(int instancesPerKey) {
     deployReceiveWithStop();
     for (int index = 0; index < 10; index++) {
       client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{}");
@@ -143,8 +154,8 @@ class KeyOrderLimitTest extends EngineFixture {
     String variables = "{'key':'k','scanKey':'remote'}";
 
     Long[] callIds =
-        IntStream.range(0, 20)
-            .mapToObj(index -> index < 10 ? "k" : "remote")
+        IntStream.range(0, 2 * instancesPerKey)
+            .mapToObj(index -> index < instancesPerKey ? "k" : "remote")
             .map(key ->
                 client.submitRequest(client.createInstanceRequest(PROCESS, key, variables), 0))
             .toArray(Long[]::new);

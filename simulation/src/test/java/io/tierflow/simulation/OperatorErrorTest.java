@@ -108,6 +108,36 @@ class OperatorErrorTest {
   }
 
   @Test
+  @ExpectedFailure(message = READ)
+  void restoredDiskOfASurvivorThatAcceptedDataLossLosesNoWrite() {
+    restartSurvivorBesideTheNamedNode(true);
+  }
+
+  @Test
+  void currentDiskOfASurvivorThatAcceptedDataLossLosesNoWrite() {
+    restartSurvivorBesideTheNamedNode(false);
+  }
+
+  private void restartSurvivorBesideTheNamedNode(boolean restoresDisk) {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    nodeB.stop(Termination.KILL);
+    scenario.runForMillis(5_000);
+    MachineDisk backup = nodeA.getDisk().createCopy();
+    nodeA.getNode().continueWithout(nodeB.getNodeId(), true);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeA.stop(Termination.POWER_LOSS);
+    if (restoresDisk) {
+      nodeA.getDisk().restoreFrom(backup);
+      scenario.cluster.forgetHistory();
+    }
+
+    Stream.of(nodeA, nodeB).forEach(Machine::start);
+
+    assertWriteSurvives();
+  }
+
+  @Test
   @ExpectedFailure(message = "id of the created cluster")
   void erasedInitialMembersFormNoSecondCluster() {
     long clusterId = scenario.cluster.getNewestMetadata().getClusterId();
