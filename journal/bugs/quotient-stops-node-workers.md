@@ -16,6 +16,9 @@ So an exact result with more digits than a double, such as a stored quotient tim
 But `0.012345678901234567 + 1000` silently became 1000.0123456789013, and an amount can have 18 decimals. The text of a number does not say whether it is exact,
 so the prototype was removed: the SDK's refusal is visible and loses nothing. `NodeSdkNumberTest` has the expected failure.
 
+**Not built: a change in the gateway for that SDK.** Rounding its jobs' numbers would be silent, and a worker that writes them back would store the rounded ones. Sending such a job alone would spare the others of its response.
+But the node cannot tell the workers whose DTO accepts long numbers, and those would get one job per poll.
+
 **Cost.** `10 / 3` is stored as 3.3333333333333335. An inexact quotient is computed by feel-engine, which takes about 1 us more.
 
 **Test.** `FeelFunctionsTest.onlyAnInexactResultOfShortNumbersIsStoredAsADouble`.

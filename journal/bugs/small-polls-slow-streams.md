@@ -21,3 +21,14 @@ Letting the polls win instead would stop the streams of a fleet of small stock w
 
 **Tests.** Seed 6 was first kept as an expected failure, which any change of timing could end, while another seed could begin to fail. The random workload had demanded a throughput that `docs/workers.md` excludes for workers of different kinds with one name.
 Its polls for 1 or 2 jobs now have another name once the test waits for progress, with the same seeds and limits. I first renamed all polls, and a review found that wider than its reason. `StreamingWorkerSimulationTest.smallPollerSharesABacklogWithAStreamOfItsName` is the expected failure, and passes with another name.
+
+## Different names with one hash
+
+One pair of names in 64 counts as one name. `smallPollerSharesABacklogWithAStreamWhoseNameHasItsHash` is expected to fail. None of these fixes was built:
+
+| Option | Objection |
+| --- | --- |
+| Exact sets of names | Every demand has them, and a leader sends their union to each gateway at each change. The 64 bits bound both the size and the number of changes; 2,000 names on 48 nodes would not |
+| A second hash | It separates a pair, but a few hundred streams fill both sets |
+| Exact names for the workers of one gateway | A stock worker's stream and polls reach different nodes, so it helps only a one-node cluster |
+| Publish only the small pollers' names, and let each gateway answer with its matches | The likeliest fix. It needs a new exchange, during which a poll must get no job, and a mistake in it deadlocks stock workers |

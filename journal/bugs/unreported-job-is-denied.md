@@ -14,6 +14,6 @@ Those runs have no record, so I cannot prove that it was their cause.
 **Not this bug.** In another record, a job was leased for a poll that had ended 50 ms before a kill of all nodes, and came back after exactly its timeout. It was [in transit](jobs-in-transit.md), and its lease was valid meanwhile.
 
 **Open.** A later record with the fix still had an empty answer after a refusal, 8 s into a cut of half of one node's links. The job's lease had no worker, and ended at its deadline. The record does not name its gateway, but a push that meets a cut gives the same in the simulator:
-once that gateway counts as failed, its leases count as delivered, as after a kill. Refusing all empty polls until their deadlines would instead fail such polls for minutes after each kill. `pollIsNotToldThatNoJobExistsWhileItsPushWaitsAtACutLink` is expected to fail.
+once that gateway counts as failed, its leases count as delivered, as after a kill. [That bug](lost-push-is-denied.md) has its own entry.
 
 **Tests.** `PollAnswerSimulationTest.pollIsNotToldThatNoJobExistsWhileAnotherNodeStoresTheWorkerOfAJob` and `pollWhoseWorkerIsNotStoredIsRefusedOnlyAfterItsJobsAreAvailable`.

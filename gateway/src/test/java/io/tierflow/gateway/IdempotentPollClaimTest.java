@@ -10,16 +10,19 @@ import io.tierflow.protocol.schema.StorePollResult;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class IdempotentPollClaimTest {
@@ -89,6 +92,38 @@ class IdempotentPollClaimTest {
       fixture.waitUntil(() -> !returnCountsAtRelease.isEmpty());
       assertThat(returnCountsAtRelease).containsOnly(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultWithAnUnknownOutcomeIsStoredLaterOrEndsItsClaim(boolean isRejected) throws Exception {
+    FakeJobs jobs = fixture.cluster.jobs;
+    List<StorePollResult> results = new CopyOnWriteArrayList<>();
+    fixture.cluster.responder =
+        request -> {
+          StorePollResult command = request.getStorePollResult();
+          if (!command.hasResult()) {
+            return rejectEveryResult(request);
+          }
+          results.add(command);
+          if (results.size() == 1) {
+            // An unrecognized status is an unknown outcome that needs no timeout.
+            return Response.newBuilder().setStatusValue(Integer.MAX_VALUE);
+          }
+          return isRejected
+              ? FakeCluster.createResponse(Response.Status.ALREADY_EXISTS)
+              : Response.newBuilder().setPollResult(command.getResult());
+        };
+    fixture.callOnLoop(() -> jobs.createJob(0, "{}"));
+    HttpRequest poll =
+        IdempotentPollExpiryTest.createPoll(
+            fixture.server.getHttpPort(), "poll", TIMEOUT_MILLIS, TIMEOUT_MILLIS, 2);
+
+    assertThat(http.send(poll, HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(504);
+
+    fixture.waitUntil(() -> results.size() == 2 && claimantIds.isEmpty() == isRejected);
+    assertThat(results.getLast()).isEqualTo(results.getFirst());
+    assertThat(fixture.callOnLoop(jobs.returnedLeaseIds::size)).isEqualTo(isRejected ? 1 : 0);
   }
 
   private Future<HttpResponse<String>> startPoll() throws Exception {

@@ -236,6 +236,15 @@ class StreamingWorkerSimulationTest {
     assertThat(countJobsOfSmallPoller("")).as("jobs of the polling worker").isGreaterThan(100);
   }
 
+  /** The name has the same 6-bit hash as the stream's empty one. */
+  @Test
+  @ExpectedFailure(message = "jobs of the polling worker")
+  void smallPollerSharesABacklogWithAStreamWhoseNameHasItsHash() {
+    assertThat(countJobsOfSmallPoller("poller-21"))
+        .as("jobs of the polling worker")
+        .isGreaterThan(100);
+  }
+
   @Test
   void smallPollerSharesABacklogWithAStreamOfAnotherName() {
     assertThat(countJobsOfSmallPoller("poller")).isGreaterThan(100);

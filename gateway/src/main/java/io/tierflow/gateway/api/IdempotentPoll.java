@@ -164,17 +164,19 @@ final class IdempotentPoll implements JobListener {
     }
     state = State.STORING;
     PollResult ownResult = PollResult.newBuilder().addAllJobs(jobs).build();
-    submitCommand(
+    StorePollResult.Builder command =
         StorePollResult.newBuilder()
             .setResult(ownResult)
-            .setImpliesEmptyBacklog(poll.isImmediate() && jobs.size() < poll.maxJobs()),
+            .setImpliesEmptyBacklog(poll.isImmediate() && jobs.size() < poll.maxJobs());
+    submitCommand(
+        command,
         options,
         result -> {
           if (result.outcome() == Outcome.ALREADY_EXISTS) {
             worker.returnJobsAndRun(jobs, () -> handleConflict(worker, !jobs.isEmpty()));
             return;
           }
-          if (result.isOk() && !result.response().getPollResult().equals(ownResult)) {
+          if (isOtherResult(result, ownResult)) {
             // A concurrent call with the same key has stored its result first.
             worker.returnJobsAndRun(jobs, () -> writeStoredJobs(result, worker));
             return;
@@ -188,14 +190,40 @@ final class IdempotentPoll implements JobListener {
           worker.settleJobs(jobs);
           if (!result.isOk()) {
             // The call keeps its leases, and therefore its claim.
+            storeResultAgain(command, worker);
             client.onFailure(result);
-          } else if (worker.hasExpiredLease()) {
+          } else if (worker.getRemainingLeaseMillis() <= 0) {
             // Omitting only the expired jobs would make a repeat's answer differ from this one.
             client.onFailure(EXPIRED_LEASE);
           } else {
             writeStoredJobs(result, worker);
           }
         });
+  }
+
+  /**
+   * Repeats {@code command} after its call has failed, while its leases last. Until the partition
+   * has decided on it, the call's claim makes other calls with the key fail.
+   */
+  private void storeResultAgain(StorePollResult.Builder command, WorkerCall worker) {
+    state = State.ENDED;
+    long timeoutMillis = Math.min(worker.getRemainingLeaseMillis(), Limits.MAX_RETRY_MILLIS);
+    if (timeoutMillis <= 0) {
+      return;
+    }
+    PollResult ownResult = command.getResult();
+    submitCommand(
+        command,
+        createDetachedOptions(timeoutMillis),
+        result -> {
+          if (result.outcome() == Outcome.ALREADY_EXISTS || isOtherResult(result, ownResult)) {
+            worker.returnJobsAndRun(ownResult.getJobsList(), this::releaseClaim);
+          }
+        });
+  }
+
+  private static boolean isOtherResult(CallResult result, PollResult ownResult) {
+    return result.isOk() && !result.response().getPollResult().equals(ownResult);
   }
 
   /** The partition has ended the claim of an empty result itself. */
@@ -245,12 +273,17 @@ final class IdempotentPoll implements JobListener {
     api.submitCommand(request, commandOptions, callback);
   }
 
-  /** Ends the call. The command outlasts the client's deadline and its cancellation. */
+  /** Returns the options of a command that outlasts the client's deadline and its cancellation. */
+  private CallOptions createDetachedOptions(long timeoutMillis) {
+    return new CallOptions(timeoutMillis, options.idempotencyKey(), () -> false);
+  }
+
+  /** Ends the call. */
   private void releaseClaim() {
     state = State.ENDED;
     submitCommand(
         StorePollResult.newBuilder().setReleaseClaim(true),
-        new CallOptions(Limits.MAX_RETRY_MILLIS, options.idempotencyKey(), () -> false),
+        createDetachedOptions(Limits.MAX_RETRY_MILLIS),
         _ -> {});
   }
 

@@ -157,11 +157,9 @@ public final class WorkerCall {
     isResultStored = true;
   }
 
-  /**
-   * Returns whether a job of this poll has reached its deadline. Call once the jobs have arrived.
-   */
-  boolean hasExpiredLease() {
-    return getElapsedMillis() >= firstLeaseExpiryMillis;
+  /** Returns the time until the first deadline of this poll's jobs. Call once they have arrived. */
+  long getRemainingLeaseMillis() {
+    return firstLeaseExpiryMillis - getElapsedMillis();
   }
 
   private long getElapsedMillis() {
