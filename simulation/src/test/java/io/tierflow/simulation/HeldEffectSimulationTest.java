@@ -304,7 +304,27 @@ class HeldEffectSimulationTest {
     assertThat(isConsumedByAWait(scenario, "key")).isTrue();
   }
 
-  /** The delay is within the tolerance, and would also meet each retry. */
+  @ParameterizedTest
+  @CsvSource({"100, 120", "300, 400"})
+  void ttlOutlastsASingleDelayOfItsAnswer(long timeToLiveMillis, long delayMillis) {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    int[] answerCount = {0};
+    scenario.network.addFilter((_, _, envelope) ->
+        envelope.getResponses().getResponsesCount() > 0 && answerCount[0]++ == 0
+            ? Duration.ofMillis(delayMillis).toNanos()
+            : SimulatedNetwork.Filter.PASS);
+    List<CallResult> published =
+        scenario.startCall(
+            gateway,
+            Commands.publishMessage(
+                "event", "key", timeToLiveMillis, Commands.createVariables("")));
+    assertThat(scenario.waitForResult(published).isOk()).isTrue();
+
+    assertThat(isConsumedByAWait(scenario, "key")).isTrue();
+  }
+
+  /** The delay also meets each retry. */
   @Test
   @ExpectedFailure(message = "consumed after a delayed answer")
   void ttlStartsAtAnAnswerThatTheNetworkDelays() {
