@@ -22,9 +22,11 @@ A delivery that needs those bounds now loads up to 256 subscriptions. Beyond tha
 
 **Cost.** A step that begins to wait for several keys with buffered messages takes a round trip and a second delivery per message. A step with one key, or without buffered messages, is unchanged.
 
-It also [stalled competing instances](competing-instances-stall.md).
+It also [stalled competing instances](competing-instances-stall.md), and [slowed items with a completion condition](ordered-items-take-round-trips.md).
 
-**Open.** 1,000 items with a completion condition took 13 to 20 s instead of 2 s. Concurrent items that write one variable, or throw an error, still race. Over 256 waits for the main key, or beside another key with buffered messages, still learn the bounds for late messages from resends.
+**Open.** Concurrent items that write one variable, or throw an error, still race. I built the order for all items once deliveries were cached: 6,000 parcels with a boundary message took 16.5 s instead of 6.7 s in one run each, and their creation timed out.
+Ordering only small loops would let a limit change a result.
+Over 256 waits for the main key, or beside another key with buffered messages, still learn the bounds for late messages from resends.
 A bound per key instead of per subscription would end that, but needs a count for each local key on the path of every wait.
 
 **Tests.** `KeyOrderLimitTest`, in which the open cases are expected to fail.

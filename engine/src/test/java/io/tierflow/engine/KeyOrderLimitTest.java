@@ -185,7 +185,6 @@ class KeyOrderLimitTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "time for the buffered messages of the items")
   void itemsWithACompletionConditionTakeTheirBufferedMessagesConcurrently() {
     assertItemsNeedFewRoundTrips("=false");
   }

@@ -8,6 +8,7 @@ import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
+import io.tierflow.engine.hold.DeferredDeliveries;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
@@ -36,12 +37,21 @@ public final class SubscriptionCommands {
   private final SubscriptionAddress address;
   private final Outbox outbox;
 
+  /** A cached copy keeps this time, which bounds the lead of the channel's clock. */
+  private final long receivedAtMillis;
+
   /** Equal for the repeats of one delivery. */
   private record DeliverySource(long subscriptionKey, long firstMessageKey) {}
 
   public SubscriptionCommands(MessageContext execution, SlotCommand command) {
+    this(execution, command, execution.getTimeMillis());
+  }
+
+  private SubscriptionCommands(
+      MessageContext execution, SlotCommand command, long receivedAtMillis) {
     this.execution = execution;
     this.command = command;
+    this.receivedAtMillis = receivedAtMillis;
     address = command.getSubscription();
     outbox = execution.getServices().outbox();
   }
@@ -253,11 +263,11 @@ public final class SubscriptionCommands {
         if (hasAppliedAny(subscription)) {
           answerAccepted(subscription);
         }
+        cacheDelivery();
         return;
       }
       if ((precedence == Precedence.MESSAGE_IS_NEXT
-              && !applyMessage(
-                  instance, subscription, messages.removeFirst(), execution.getTimeMillis()))
+              && !applyMessage(instance, subscription, messages.removeFirst(), receivedAtMillis))
           || findSubscription(instance) == null
           || !execution.getState().getBudget().allowsDelivery()) {
         break;
@@ -280,6 +290,24 @@ public final class SubscriptionCommands {
     } else {
       answerAccepted(subscription);
     }
+  }
+
+  private void cacheDelivery() {
+    DeferredDeliveries deliveries = execution.getServices().holds().getDeferredDeliveries();
+    EngineHost.Task task = createDeliveryTask(execution, command, receivedAtMillis);
+    execution
+        .getTransaction()
+        .runAfterSuccess(
+            () -> deliveries.putDelivery(address.getKey(), command.getSerializedSize(), task));
+  }
+
+  /** Static, so that the task does not retain the state of this transaction. */
+  private static EngineHost.Task createDeliveryTask(
+      MessageContext execution, SlotCommand command, long receivedAtMillis) {
+    return execution
+        .getExecutor()
+        .createTask(resumed ->
+            new SubscriptionCommands(resumed, command, receivedAtMillis).applyDelivery());
   }
 
   /** Returns whether the channel has chosen the delivery without one of the siblings. */
@@ -394,7 +422,7 @@ public final class SubscriptionCommands {
 
   /** Returns a time of this slot that is not after the channel's {@code publishMillis}. */
   private long estimateEarliestMillis(long publishMillis) {
-    return SlotCommandTimes.toReceiverMillis(command, publishMillis, execution.getTimeMillis())
+    return SlotCommandTimes.toReceiverMillis(command, publishMillis, receivedAtMillis)
         - SlotCommandTimes.TOLERANCE_MILLIS;
   }
 

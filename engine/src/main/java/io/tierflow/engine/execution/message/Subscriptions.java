@@ -9,6 +9,7 @@ import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.execution.flow.TokenTimes;
 import io.tierflow.engine.execution.timer.TimerSteps;
+import io.tierflow.engine.hold.DeferredDeliveries;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.DetachedRecord;
 import io.tierflow.engine.schema.HeldClose;
@@ -300,11 +301,13 @@ public final class Subscriptions implements EventSubscriptions {
   }
 
   /**
-   * Asks the channel of an undrained subscription to repeat its delivery. Must follow {@link
-   * #storeOpens}.
+   * Repeats the delivery of an undrained subscription from the cache. That copy may be missing or
+   * outdated, so it also asks the channel. Must follow {@link #storeOpens}.
    */
   public void resumeDelivery(long subscriptionKey) {
     sendToChannel(subscriptionKey, SlotCommand.newBuilder().setResumeDelivery(true));
+    DeferredDeliveries deliveries = execution.getServices().holds().getDeferredDeliveries();
+    execution.getTransaction().runAfterSuccess(() -> deliveries.submitDelivery(subscriptionKey));
   }
 
   /** See {@link Correlator#broadcastBound}. The subscription must be undrained. */
