@@ -55,16 +55,22 @@ An independent test found that each change queued a trial of its own, which dela
 
 ## Open
 
-The wait is not announced if:
+| The wait is not announced if | Why that stays | Expected failure in `UnannouncedWaitTest` |
+| --- | --- | --- |
+| The outage begins while the announcement or its trial is on its way | Holding the answer for it is the third option above | `...WhoseAnnouncementIsLostInTheOutage`, in `AnnouncedWaitTest` |
+| Its timer starts the instance | An announcement is a subscription of an element. One without an instance needs a new record | `...ForAStartTimer` |
+| Its timer began below feature level 5 | Nothing marks such a timer, so the finalization would have to rewrite every instance | `...FromThePreviousFeatureLevel` |
+| It follows a buffered message | The trial cannot read another slot. The model's search could pass every wait, but each timer would then announce all later waits of its process, which is quadratic in a chain with timeouts, and the message may set the key | `...WhoseStepTakesABufferedMessage` |
+| Its key depends on the due time | The step reads the real time of its firing, which the outage decides | `...DependsOnTheDueTime` |
+| Its key follows two overdue timers | A trial could fire the earlier timers too. For N items that is N²/2 firings, and each timer would also announce the waits of all earlier ones | `...FollowsTwoOverdueTimers` |
+| A called process is deployed later | No index leads from a process id to the timers that may call it | `...DeployedAfterTheTrial` |
+| Its key is computed after more than one transaction's work | A trial's effects are discarded, so it cannot continue | `...FollowsSeveralTransactionsOfWork` |
+| Its key is computed behind a signal throw event | The token continues only with the acknowledgement, a later input. The announcement ends before that, with the timer's step | `...ComputedBehindASignal` |
+| A variable or a token changes in an instance with over 256 elements | Each change would read all elements | `variableThatChangesInALargeInstance...` |
+| A calling process or another item changes while several items of its multi-instance run | Each item's end would [repeat the trials of all](outdated-trial-drops-message.md) | `...MeetsTheCompletionConditionAfterAnotherItem` |
 
-- the outage begins while the announcement or its trial is on its way. Holding the answer for it is the third option above;
-- its timer starts the instance, or began below feature level 5;
-- it follows a buffered message, or its key depends on the due time, on another overdue timer, or on a called process that is deployed later;
-- its key is computed after more than one transaction's work, or behind a signal throw event;
-- a variable or a token changes in an instance with over 256 elements, or outside the called process that has the timer ([why](outdated-trial-drops-message.md));
-- its trial did not end a multi-instance, whose other items have ended since.
-
+Of these remedies, only the first was built; the others are argued from the code.
 In each case the key's slot has the same inputs as without the instance, so only the first choice above could close it.
 The channel's queue also sorts only within 16 subscribers of either end, so among more timers of one key with mixed durations, one can count as due later.
 
-**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`. `publicationWaitsForATimerWhoseAnnouncementIsLostInTheOutage` and `publicationWaitsForTheTimerOfAnItemWhoseSiblingEndsAfterItsTrial` are expected to fail.
+**Tests.** `AnnouncedWaitTest` and `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins`.

@@ -40,6 +40,7 @@ import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.index.SlotProbe;
+import io.tierflow.engine.index.TaskQueue;
 import io.tierflow.engine.job.FailedGatewayLeases;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
@@ -127,6 +128,7 @@ public final class WorkflowEngine implements Engine {
             new DefinitionCache(processes),
             dueTasks,
             this::createDueTask,
+            new TaskQueue(host),
             leases,
             outbox,
             new Outbox(host, RecordKind.THROWN_SIGNAL, this::sendOrHoldSignal),
@@ -315,6 +317,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().releaseSlots(slots);
     failedGatewayLeases.releaseSlots(slots);
     services.holds().releaseSlots(slots);
+    services.trialTasks().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
     suspendedStarts.releaseSlots(slots);
     startTimerTasks.releaseSlots(slots);

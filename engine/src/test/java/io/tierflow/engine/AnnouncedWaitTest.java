@@ -24,6 +24,7 @@ import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.TimeOffset;
@@ -32,21 +33,11 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message without a TTL follows the overdue timer of an instance that another key has placed. */
-class AnnouncedWaitTest extends EngineFixture {
-  private static final String VARIABLES = "{'key':'remote'}";
-  private static final String TIMER = createTimer("timeDuration", "PT10S");
-  private static final String DELAY = createCatch("delay", TIMER);
-  private static final String WAIT = createCatch("wait", createMessage("scan"));
-  private static final String RECEIVED = createTask("received");
-  private static final String SET_KEY = createScript("setKey", "key", "=\"remote\"");
-  private static final String CALL =
-      createNode(
-          "callActivity", "call", createExtensions("<zeebe:calledElement processId='called'/>"));
-  private static final String PATH = connectItems(START, DELAY, WAIT, RECEIVED);
-
+class AnnouncedWaitTest extends AnnouncementFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -194,6 +185,43 @@ class AnnouncedWaitTest extends EngineFixture {
   }
 
   @Test
+  void backlogOfTrialsDelaysNoTimer() {
+    String distant = createCatch("delay", createTimer("timeDuration", "P30D"));
+    client.deployResource(
+        createProcess("distant", connectItems(START, distant, SET_KEY, WAIT, RECEIVED)));
+    long key = deployAndStart("{}", connectItems(START, DELAY, RECEIVED));
+    cluster.pauseTasks();
+    for (int index = 0; index < 1_000; index++) {
+      client.createInstance("distant", "k", "{'key':'k'}");
+    }
+    cluster.nowMillis += 10_000;
+
+    for (int round = 0; round < 10; round++) {
+      cluster.advanceTime(MemoryCluster.TICK_MILLIS);
+      cluster.runPausedTasksOnce();
+    }
+
+    assertThat(cluster.countRecords().get(RecordKind.DUE_TASK))
+        .as("entries of 1,000 timers and of their pending trials")
+        .isGreaterThan(1_500);
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void trialThatARestartHasLostRunsAfterHalfOfTheWait() {
+    cluster.pauseTasks();
+    deployAndStart("{'key':'k'}", createComputingModel("script"));
+    cluster.restartPartition(0);
+    cluster.restartPartition(1);
+    cluster.resumeTasks();
+    cluster.runFor(5_100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
   void trialLeavesNoEffect() {
     String fork = createNode("parallelGateway", "fork");
     long key =
@@ -296,9 +324,7 @@ class AnnouncedWaitTest extends EngineFixture {
     assertThat(client.activateJobs("received")).hasSize(1);
   }
 
-  /** Each sibling's result would otherwise repeat the trials of all calls. */
   @Test
-  @ExpectedFailure(message = "jobs behind the caller's join")
   void publicationWaitsForACalledTimerWhoseCallersOtherTokenFollowsItsTrial() {
     client.deployResource(createProcess("called", connectItems(START, DELAY)));
     deployAndStart(
@@ -315,7 +341,6 @@ class AnnouncedWaitTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs behind the multi-instance")
   void publicationWaitsForTheTimerOfAnItemWhoseSiblingEndsAfterItsTrial() {
     assertPublicationWaitsForAnItemsTimer("[1,2]");
   }
@@ -340,6 +365,43 @@ class AnnouncedWaitTest extends EngineFixture {
     publishDuringOutage();
 
     assertThat(client.activateJobs("received")).as("jobs behind the multi-instance").hasSize(1);
+  }
+
+  @Test
+  void variableThatChangesInTheCallerIsAnnounced() {
+    client.deployResource(createProcess("called", connectItems(START, DELAY)));
+    String call = CALL.replace("'called'", "'called' propagateAllChildVariables='false'");
+    long key = deployAndStart("{'key':'old'}", connectItems(START, call, WAIT, RECEIVED));
+    cluster.runFor(100);
+    client.setVariables(key, VARIABLES);
+    cluster.runFor(100);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 2", "false, 40", "true, 40", "true, 150"})
+  void publicationWaitsForTheTimerOfTheLastItem(boolean isCall, int itemCount) {
+    startItems(isCall, itemCount, "");
+    completeItems(itemCount - 1);
+
+    publishDuringOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
+  void endOfAnItemRepeatsNoTrialWhileSeveralRemain() {
+    startItems(true, 20, "");
+    LeasedJob job = client.activateJobs("work").getFirst();
+    cluster.pauseTasks();
+    int taskCount = cluster.countRecords().get(RecordKind.DUE_TASK);
+
+    client.completeJob(job, "{'result':1}");
+
+    assertThat(cluster.countRecords().get(RecordKind.DUE_TASK)).isLessThan(taskCount + 5);
   }
 
   @Test
@@ -426,23 +488,6 @@ class AnnouncedWaitTest extends EngineFixture {
         yield connectItems(START, CALL, SET_KEY, WAIT, RECEIVED);
       }
     };
-  }
-
-  private void publishDuringOutage() {
-    publishDuringOutage(() -> {});
-  }
-
-  /** The timer is due, and neither it nor any command to its instance runs. */
-  private void publishDuringOutage(Runnable afterPublication) {
-    cluster.pauseTasks();
-    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));
-    cluster.nowMillis += 10_000;
-    long callId = client.submitRequest(client.createPublishRequest("scan", "remote", 0, "{}"), 0);
-    cluster.runFor(1_000);
-    afterPublication.run();
-    cluster.blockedSlots.clear();
-    cluster.resumeTasks();
-    client.waitForResponse(callId);
   }
 
   private List<ConfirmHit> searchRemoteKey() {

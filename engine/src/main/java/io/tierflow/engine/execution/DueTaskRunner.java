@@ -113,12 +113,18 @@ public final class DueTaskRunner {
     ElementRef owner = task.getTimerTrial();
     int eventIndex = (int) task.getIndex();
     Instance instance = execution.getState().findInstance(owner.getInstance());
-    if (instance != null
-        && execution.getInterpreter().hasDeferredSteps(instance)
-        && tryHoldEntry(key, owner.getInstance())) {
-      return;
-    }
     Transaction transaction = execution.getTransaction();
+    if (instance != null && execution.getInterpreter().hasDeferredSteps(instance)) {
+      if (DueIndex.getDueMillis(key) > execution.getTimeMillis()) {
+        // Only a due entry can be held: it counts as an input of its due time.
+        transaction.delete(key);
+        execution.getDueTasks().scheduleTask(execution.getTimeMillis(), task.toBuilder());
+        return;
+      }
+      if (tryHoldEntry(key, owner.getInstance())) {
+        return;
+      }
+    }
     Set<AnnouncedWaits.Wait> waits = new LinkedHashSet<>();
     execution
         .getExecutor()

@@ -9,6 +9,7 @@ import io.tierflow.engine.barrier.WatermarkFreshness;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.index.DueIndex;
+import io.tierflow.engine.index.TaskQueue;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.function.Function;
  * The parts of an engine that outlive a transaction.
  *
  * @param dueTaskFactory creates the task that runs a held entry of {@code dueTasks}
+ * @param trialTasks the trials of timers, which run before their entries are due
  * @param signalOutbox the thrown signals. They wait for the barrier, which waits for {@code
  *     outbox}, so they must not use up that one's capacity.
  * @param failedStartProcessIds the processes whose start timers must be reconciled again
@@ -28,6 +30,7 @@ public record EngineServices(
     DefinitionCache definitions,
     DueIndex dueTasks,
     Function<ByteString, EngineHost.Task> dueTaskFactory,
+    TaskQueue trialTasks,
     DueIndex leases,
     Outbox outbox,
     Outbox signalOutbox,

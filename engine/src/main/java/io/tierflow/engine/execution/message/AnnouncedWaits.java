@@ -6,6 +6,7 @@ import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.NextWaits;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.execution.MessageContext;
@@ -93,7 +94,7 @@ public final class AnnouncedWaits {
       for (TimerRecord timer : owner.getDetails().getTimersList()) {
         if (needsTrial(owner, timer)) {
           hasTrialTimer = true;
-          if (isInsideAnyScope(owner, changedScopeKeys)) {
+          if (dependsOnAnyScope(owner, timer, changedScopeKeys)) {
             tryRequestTrial(owner, timer);
           }
         }
@@ -104,11 +105,28 @@ public final class AnnouncedWaits {
     }
   }
 
-  /** Considers only the element's own process, so that sibling calls repeat no trials. */
-  private static boolean isInsideAnyScope(Element element, Set<Long> scopeKeys) {
-    return scopeKeys.contains(element.getKey())
-        || (element.getKey() != element.getProcess().getKey()
-            && isInsideAnyScope(element.getParent(), scopeKeys));
+  /**
+   * While a multi-instance has several items, neither its body nor a calling process counts for
+   * their timers. The end of each item would otherwise repeat the trials of all.
+   */
+  private static boolean dependsOnAnyScope(Element owner, TimerRecord timer, Set<Long> scopeKeys) {
+    boolean mayEndProcess = getEvent(owner, timer).getNextWaits().mayEndProcess();
+    boolean hasSiblingItem = false;
+    for (Element scope = owner; ; scope = scope.getParent()) {
+      boolean isBody = scope.getNode() instanceof MultiInstanceBody;
+      boolean isAboveOwner = scope.getKey() != owner.getKey();
+      hasSiblingItem |= isBody && isAboveOwner && scope.listLiveChildren(2).size() > 1;
+      boolean isInCaller = scope.getProcess().getKey() != owner.getProcess().getKey();
+      if (isInCaller && (hasSiblingItem || !mayEndProcess)) {
+        return false;
+      }
+      if (scopeKeys.contains(scope.getKey()) && (!isBody || (isAboveOwner && !hasSiblingItem))) {
+        return true;
+      }
+      if (scope.isRoot()) {
+        return false;
+      }
+    }
   }
 
   private static List<Element> listTimerOwners(Instance instance) {
@@ -259,7 +277,7 @@ public final class AnnouncedWaits {
     return true;
   }
 
-  private static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
+  static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
     return owner.getDetails().getTimersList().stream()
         .filter(timer -> timer.getEventIndex() == eventIndex)
         .findFirst()

@@ -129,7 +129,11 @@ public final class Subscriptions implements EventSubscriptions {
     for (TimerTrial trial : requestedTrials) {
       if (trial.owner().isLive()
           && AnnouncedWaits.trySetPendingTrial(trial.owner(), trial.eventIndex(), true)) {
-        execution.getDueTasks().scheduleTimerTrial(trial.owner(), trial.eventIndex());
+        execution
+            .getDueTasks()
+            .scheduleTimerTrial(
+                trial.owner(),
+                requireNonNull(AnnouncedWaits.findTimer(trial.owner(), trial.eventIndex())));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.tierflow.engine.state.instance;
 
-import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordSection;
 import io.tierflow.engine.codec.RecordWriter;
@@ -126,9 +125,8 @@ public class InstanceHeader {
     upgraded.clearLogicalMillis().clearHistoryLevel().clearCompletions();
   }
 
-  /** A multi-instance body is omitted, since each of its items would repeat the trials of all. */
   void recordScopeChange(Element scope) {
-    if (getAttributes().getMayHaveTrialTimer() && !(scope.getNode() instanceof MultiInstanceBody)) {
+    if (getAttributes().getMayHaveTrialTimer()) {
       changedScopeKeys = changedScopeKeys.isEmpty() ? new HashSet<>() : changedScopeKeys;
       changedScopeKeys.add(scope.getKey());
     }
