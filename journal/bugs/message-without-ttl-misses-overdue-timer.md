@@ -64,7 +64,7 @@ An independent test found that each change queued a trial of its own, which dela
 | Its key depends on the due time | The step reads the real time of its firing, which the outage decides | `...DependsOnTheDueTime` |
 | Its key follows two overdue timers | A trial could fire the earlier timers too. For N items that is N²/2 firings, and each timer would also announce the waits of all earlier ones | `...FollowsTwoOverdueTimers` |
 | A called process is deployed later | No index leads from a process id to the timers that may call it | `...DeployedAfterTheTrial` |
-| Its key is computed after more than one transaction's work | A trial's effects are discarded, so it cannot continue | `...FollowsSeveralTransactionsOfWork` |
+| Its key is computed after more than one transaction's work and [one step's expressions](announcements-exceed-step-cost.md) | A trial's effects are discarded, so it cannot continue | `...FollowsSeveralTransactionsOfWork` |
 | Its key is computed behind a signal throw event | The token continues only with the acknowledgement, a later input. The announcement ends before that, with the timer's step | `...ComputedBehindASignal` |
 | A variable or a token changes in an instance with over 256 elements | Each change would read all elements | `variableThatChangesInALargeInstance...` |
 | A calling process or another item changes while several items of its multi-instance run | Each item's end would [repeat the trials of all](outdated-trial-drops-message.md) | `...MeetsTheCompletionConditionAfterAnotherItem` |

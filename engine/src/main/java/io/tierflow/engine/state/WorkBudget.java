@@ -39,6 +39,10 @@ public final class WorkBudget {
 
   private record VariableId(long scopeKey, String name) {}
 
+  private record StepUsage(long cost, long variableBytes, @Nullable Set<VariableId> variables) {
+    static final StepUsage NONE = new StepUsage(0, 0, null);
+  }
+
   private final WorkMeter meter;
   private final long startWork;
   private int limit;
@@ -59,6 +63,12 @@ public final class WorkBudget {
   private long stepVariableBytes;
   private @Nullable Set<VariableId> stepVariables;
 
+  /** What {@link #tryEvaluateAhead} has used during this step. */
+  private StepUsage lookaheadUsage = StepUsage.NONE;
+
+  /** The cost of a trial's expressions, up to the limit of one step. */
+  private long exemptWork;
+
   /** However low {@code limit} is, a transaction can take one step, so that all work advances. */
   public WorkBudget(WorkMeter meter, int limit) {
     this.meter = meter;
@@ -68,7 +78,7 @@ public final class WorkBudget {
 
   /** Returns the work so far, in steps. */
   public long getSpentWork() {
-    return (meter.getWork() - startWork) / UNITS_PER_STEP;
+    return (meter.getWork() - startWork - exemptWork) / UNITS_PER_STEP;
   }
 
   /** Returns the work so far that no cache and no budget affects, in units of the meter. */
@@ -90,12 +100,40 @@ public final class WorkBudget {
 
   /** Resets the limits of a step. */
   public void beginStep() {
-    stepCost = 0;
-    stepVariableBytes = 0;
-    stepVariables = null;
+    setUsage(StepUsage.NONE);
+    lookaheadUsage = StepUsage.NONE;
   }
 
-  /** A trial cannot continue in another transaction, so no clock and no lower limit ends it. */
+  /**
+   * Runs an {@code evaluation} of later steps' expressions, which must not make this step fail. All
+   * such evaluations of a step share a second set of its limits. Returns false if they exceed it.
+   */
+  public boolean tryEvaluateAhead(Runnable evaluation) {
+    StepUsage ownUsage = getUsage();
+    setUsage(lookaheadUsage);
+    try {
+      evaluation.run();
+      return stepCost <= Expression.MAX_COST && stepVariableBytes <= MAX_STEP_VARIABLE_BYTES;
+    } finally {
+      lookaheadUsage = getUsage();
+      setUsage(ownUsage);
+    }
+  }
+
+  private StepUsage getUsage() {
+    return new StepUsage(stepCost, stepVariableBytes, stepVariables);
+  }
+
+  private void setUsage(StepUsage usage) {
+    stepCost = usage.cost();
+    stepVariableBytes = usage.variableBytes();
+    stepVariables = usage.variables();
+  }
+
+  /**
+   * A trial cannot continue in another transaction, so no clock and no lower limit ends it, and
+   * neither do expressions that one step could evaluate.
+   */
   public void beginTrial() {
     isTrial = true;
     limit = Math.max(limit, DEFAULT_LIMIT);
@@ -149,6 +187,9 @@ public final class WorkBudget {
     if (stepCost > Expression.MAX_COST) {
       throw new LimitExceededException(
           "the cost of the step exceeds the limit of " + Expression.MAX_COST + " units");
+    }
+    if (isTrial) {
+      exemptWork = Math.min(exemptWork + units, Expression.MAX_COST);
     }
   }
 

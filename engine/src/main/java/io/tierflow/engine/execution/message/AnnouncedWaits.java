@@ -56,7 +56,10 @@ public final class AnnouncedWaits {
     List<EventDefinition.Message> messages = event.getNextWaits().newMessages();
     boolean continuesTrial = needsTrial(owner, timer) && !tryRequestTrial(owner, timer);
     if (continuesTrial || !messages.isEmpty()) {
-      Set<Wait> waits = listWaits(owner, event, messages);
+      Set<Wait> waits = new LinkedHashSet<>(2);
+      if (!tryAddWaits(owner, event, messages, waits)) {
+        tryRequestTrial(owner, timer);
+      }
       if (continuesTrial) {
         // The trial of the timer whose step has started this one has fired both.
         execution
@@ -143,10 +146,13 @@ public final class AnnouncedWaits {
     }
     for (Element owner : listTimerOwners(instance)) {
       for (TimerRecord timer : owner.getDetails().getTimersList()) {
-        if (needsTrial(owner, timer)) {
+        CatchEvent event = getEvent(owner, timer);
+        Set<Wait> waits = new LinkedHashSet<>(2);
+        if (needsTrial(owner, timer)
+            || !tryAddWaits(owner, event, event.getNextWaits().messages(), waits)) {
           tryRequestTrial(owner, timer);
         } else {
-          replaceAnnouncements(owner, timer.getEventIndex(), Set.of());
+          setAnnouncements(owner, timer, waits);
         }
       }
     }
@@ -190,19 +196,24 @@ public final class AnnouncedWaits {
       owner.getInstance().editAttributes().setMayHaveTrialTimer(true);
     }
     CatchEvent event = getEvent(owner, timer);
-    Set<Wait> waits = listWaits(owner, event, event.getNextWaits().messages());
+    Set<Wait> waits = new LinkedHashSet<>(2);
+    tryAddWaits(owner, event, event.getNextWaits().messages(), waits);
     trialWaits.forEach(wait -> addWait(owner, wait, waits));
+    setAnnouncements(owner, timer, waits);
+  }
+
+  private void setAnnouncements(Element owner, TimerRecord timer, Set<Wait> waits) {
     Set<Wait> announcedWaits = new HashSet<>();
     for (long key : owner.listSubscriptionKeys()) {
       Subscription subscription = requireNonNull(owner.getInstance().findSubscription(key));
-      if (subscription.getEventIndex() == eventIndex) {
+      if (subscription.getEventIndex() == timer.getEventIndex()) {
         announcedWaits.add(getWait(subscription));
       } else {
         waits.remove(new Wait(subscription.getName(), subscription.getCorrelationKey()));
       }
     }
     if (!waits.equals(announcedWaits)) {
-      execution.getSubscriptions().detachSubscriptions(owner, event::equals);
+      execution.getSubscriptions().detachSubscriptions(owner, getEvent(owner, timer)::equals);
       openAnnouncements(owner, timer, waits);
     }
   }
@@ -234,12 +245,27 @@ public final class AnnouncedWaits {
     }
   }
 
-  private Set<Wait> listWaits(
-      Element owner, CatchEvent timerEvent, List<EventDefinition.Message> messages) {
+  /** Returns false if the limits of a step have ended the evaluation, so that a trial is needed. */
+  private boolean tryAddWaits(
+      Element owner,
+      CatchEvent timerEvent,
+      List<EventDefinition.Message> messages,
+      Set<Wait> waits) {
+    return messages.isEmpty()
+        || execution
+            .getState()
+            .getBudget()
+            .tryEvaluateAhead(() -> addWaits(owner, timerEvent, messages, waits));
+  }
+
+  private void addWaits(
+      Element owner,
+      CatchEvent timerEvent,
+      List<EventDefinition.Message> messages,
+      Set<Wait> waits) {
     Element scope = timerEvent instanceof StartEvent ? owner : owner.getParent();
     VariableLookup variables = scope.getVisibleVariables();
     long nowMillis = execution.getCalendarMillis();
-    Set<Wait> waits = new LinkedHashSet<>(2);
     for (EventDefinition.Message message : messages) {
       try {
         String key =
@@ -255,7 +281,6 @@ public final class AnnouncedWaits {
         // The step may set the variable, and otherwise raises the incident itself.
       }
     }
-    return waits;
   }
 
   /** Omits the instance's placement key, whose slot sees the timer itself. */
