@@ -523,7 +523,7 @@ public final class RequestRouter {
         suspendLink(channel);
       }
       isAwaitingAnswer |= channel.link.isAwaitingAnswer();
-      channel.calls.startLimits.removeIdleLimits(nowNanos);
+      channel.calls.updateStartLimits(nowNanos);
       channel.gate.decayTransitCount();
       channel.updateGate(pending, nowNanos);
     }
