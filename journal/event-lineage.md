@@ -42,5 +42,7 @@ So a lost or outdated file, or one of another cluster, changes nothing, and `del
 ## Limits
 
 - An export that has lost its state file before a restore has no record of what was undone. No fix exists for restored disks: the cluster and the export then have the same state as in a run that stopped at the copy, in which a `RESTORED` gap would be false.
-
+  After a restore from a backup, the consumer is unknown, and its request equals that of a renamed consumer whose destination has only read the restored cluster. A `RESTORED` gap would make that one discard every event
+  since the restore, including those that retention has deleted. Only the consumers' names in the backup could separate the two, and a consumer that began after the backup would still be missed.
+  The `NEW_CONSUMER` gap therefore lists the cuts, and the destination decides. The tail of an output file does not help: its events name neither a cluster nor a timeline.
 - The skip uses the median of the control group's clocks. If those were once far ahead, ids can repeat until that time; the detection does not depend on it.

@@ -18,4 +18,5 @@ topic or regular file, or else with the same addresses. It must be newer, becaus
 
 ## Limit
 
-For a pipe, a return to the source at another address looks like the end of a drill during which the export was stopped. The command then [asks for `--state-file`](bugs/export-to-new-file-misses-return.md).
+For a pipe, a return to the source looks like the end of a drill during which the export was stopped. The command then [asks for `--state-file`](bugs/export-to-new-file-misses-return.md),
+unless the address is the same and [the gap of a return loses nothing](bugs/export-takes-gap-of-drill-at-its-address.md).

@@ -9,7 +9,7 @@
 **Fix.** A file's name has the modification time of the file from which it was copied. If that source was written later, two exports ran side by side, and neither continues the other.
 Otherwise either choice can lose events, so the command exits and names the `--state-file` for each case.
 
-**Cost.** An export that was stopped throughout a drill with its consumer name needs that option once. If that drill also had its address, it is still taken for the same export.
+**Cost.** An export that was stopped throughout a drill with its consumer name needs that option once. A drill that also had its address [was still taken for the same export](export-takes-gap-of-drill-at-its-address.md).
 
 **Tests.** `DefaultStateFilesTest.refusesAReturnThatCannotBeToldFromTheEndOfADrill` and `pipeIgnoresADrillThatRanBesideItWithTheSameAddress`.
 Two older cases had the inputs of a return and expected a drill. Their first export now writes during the drill.

@@ -131,7 +131,7 @@ public final class DefaultStateFiles {
   /**
    * Returns the file of the cluster that shares the most history with {@code metadata}, unless the
    * same export has read another since. The addresses identify an export whose output is new or a
-   * pipe. Throws if they do not tell whether it has read another.
+   * pipe, but a drill can share them. Throws if the wrong file could lose events.
    */
   private Candidate selectCandidate(List<Candidate> related, Metadata metadata) {
     Candidate nearest =
@@ -149,24 +149,44 @@ public final class DefaultStateFiles {
     if (related.stream().anyMatch(hasSameOutput)) {
       return findNewest(nearest, related.stream().filter(hasSameOutput));
     }
+    Predicate<Candidate> hasSameAddresses = other -> other.getName().contains(commandHash);
     Candidate selected =
         findNewest(
             nearest,
             related.stream()
-                .filter(other -> other.getName().contains(commandHash))
-                .filter(other -> other.canContinue(nearest)));
+                .filter(hasSameAddresses)
+                .filter(other -> other.canContinue(nearest))
+                .filter(other -> isLosslessReplacement(other, nearest, metadata)));
     Candidate successor =
         findNewest(
             selected,
             related.stream()
                 .filter(other -> other.isOwn() && other.canContinue(selected))
-                .filter(other -> other.getName().startsWith(pipePrefix) != isOutputKnown));
+                .filter(
+                    hasSameAddresses.or(
+                        other -> other.getName().startsWith(pipePrefix) != isOutputKnown)));
     if (successor.cursor().getClusterId() != selected.cursor().getClusterId()) {
       throw new PermanentFailureException(
           "This consumer has last read the related cluster %016x. If those events went to the same destination, pass --state-file %s. If that was a drill, pass --state-file %s"
               .formatted(successor.cursor().getClusterId(), successor.file(), selected.file()));
     }
     return selected;
+  }
+
+  /**
+   * Returns whether an output that {@code nearest} describes keeps all its events if the export
+   * continues {@code other}. The gap of another cluster's file discards those after the fork, and
+   * the stream continues at the fork, or at the oldest retained event.
+   */
+  private static boolean isLosslessReplacement(
+      Candidate other, Candidate nearest, Metadata metadata) {
+    if (other.cursor().getClusterId() == nearest.cursor().getClusterId()) {
+      return true;
+    }
+    long forkCheckpoint = Lineage.findSharedCheckpoint(metadata, other.cursor()).orElse(0);
+    return isFromCluster(nearest, metadata)
+        && metadata.getHistory().getDeletedCheckpoint() <= forkCheckpoint
+        && forkCheckpoint <= nearest.cursor().getCheckpoint();
   }
 
   private static Candidate findNewest(Candidate first, Stream<Candidate> others) {

@@ -8,7 +8,6 @@ import io.tierflow.history.stream.PermanentFailureException;
 import io.tierflow.protocol.event.Cursor;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Restore;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,16 +142,41 @@ class DefaultStateFilesTest {
         .isEqualTo(1);
   }
 
-  /** These are also the runs of a return to the source, which needs the other file. */
-  @Test
-  @ExpectedFailure(message = "cluster of the cursor after the drill")
-  void pipeThatIsStoppedDuringADrillWithTheSameAddressIgnoresIt() throws IOException {
-    writeCursor(selectFile("a:1", createCluster(1)), 1, 90);
-    writeCursor(selectFile("a:1", createRestoredCluster(2, 1, 10)), 2, 200);
+  /**
+   * These are also the runs of a return to the source. After a drill, the gap of a return would
+   * discard or skip events that the stream does not repeat.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "90, 11, false, , , ",
+    "5, 0, false, , , ",
+    "90, 0, true, , , ",
+    "90, 11, false, first, second, third",
+    "90, 11, false, first, , third"
+  })
+  void refusesAReturnAtTheSameAddressThatWouldLoseEventsAfterADrill(
+      long checkpoint,
+      long deletedCheckpoint,
+      boolean isRestored,
+      @Nullable Path first,
+      @Nullable Path second,
+      @Nullable Path third)
+      throws IOException {
+    Path source = selectFile("a:1", first, createCluster(1));
+    writeCursor(source, 1, checkpoint);
+    Path drill = selectFile("a:1", second, createRestoredCluster(2, 1, 10));
+    writeCursor(drill, 2, 200);
+    Metadata.Builder cluster = isRestored ? createRestoredCluster(3, 1, 80) : createCluster(1);
+    cluster.getHistoryBuilder().setDeletedCheckpoint(deletedCheckpoint);
 
-    assertThat(StateFile.readCursor(selectFile("a:1", createCluster(1))).getClusterId())
-        .as("cluster of the cursor after the drill")
-        .isEqualTo(1);
+    assertThatThrownBy(() -> selectFile("a:1", third, cluster))
+        .isInstanceOf(PermanentFailureException.class)
+        .hasMessageContainingAll("--state-file " + source, "--state-file " + drill);
+
+    writeCursor(source, 1, 300);
+    assertThat(StateFile.readCursor(selectFile("a:1", third, cluster)).getCheckpoint())
+        .as("after one run with the source's file")
+        .isEqualTo(300);
   }
 
   private Path selectFile(String address, Metadata.Builder metadata) throws IOException {
