@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** Timers and messages on every partition, which show how its time relates to the true time. */
 abstract class TimeTestBase {
   /** Enough to reach every partition. */
-  private static final int INSTANCE_COUNT = 24;
+  static final int INSTANCE_COUNT = 24;
 
   Scenario scenario;
   private int nextId;

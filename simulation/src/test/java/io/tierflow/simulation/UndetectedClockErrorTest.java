@@ -2,12 +2,17 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.runtime.WallClock;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,7 +78,6 @@ class UndetectedClockErrorTest extends TimeTestBase {
   }
 
   @Test
-  @ExpectedFailure(message = WAITS)
   void smallJumpOfTheLeadersClockSourceShortensNoDuration() {
     startCluster(3);
     long startMillis = getTrueMillis();
@@ -83,6 +87,85 @@ class UndetectedClockErrorTest extends TimeTestBase {
     runUntilMillis(startMillis + 9_500);
 
     assertTimersWait(timers, "delay");
+  }
+
+  /** Until its next sample, a leader reads the same clocks as after a pause. */
+  @Test
+  @ExpectedFailure(message = WAITS)
+  void smallJumpOfTheLeadersClockSourceFiresNoTimerThatItPasses() {
+    verifyTimersAcross(9_400, () -> scenario.getLeader(1).getClock().stepClockSource(900));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 9_400})
+  void smallStepOfTheLeadersSystemClockShortensNoDuration(int stepTimeMillis) {
+    verifyTimersAcross(stepTimeMillis, () -> scenario.getLeader(1).getClock().setSkewMillis(900));
+  }
+
+  @Test
+  void slowLinksOfALeaderThatIsAheadShortenNoDuration() {
+    startCluster(3);
+    scenario.getLeader(1).getClock().setSkewMillis(900);
+    scenario.runForMillis(3_000);
+    long startMillis = getTrueMillis();
+    List<Long> timers = createTimers(Duration.ofSeconds(10), Duration.ofDays(1));
+
+    scenario.cluster.getNetwork().setLatency(Latency.ofMillis(150, 151));
+    scenario.runForMillis(4_000);
+    scenario.cluster.getNetwork().setLatency(Latency.ofMicros(100, 500));
+
+    assertTimersFireAt(timers, startMillis + 10_000);
+  }
+
+  @Test
+  void returnOfAVoterBesideAClockThatIsBehindShortensNoDuration() {
+    startCluster(3);
+    List<Machine> followers = scenario.getFollowers(1);
+    followers.getFirst().getClock().setSkewMillis(-900);
+    followers.getLast().stop(Termination.KILL);
+    scenario.runForMillis(4_000);
+    long startMillis = getTrueMillis();
+    List<Long> timers = createTimers(Duration.ofSeconds(10), Duration.ofDays(1));
+
+    followers.getLast().start();
+
+    assertTimersFireAt(timers, startMillis + 10_000);
+  }
+
+  /** The leader stops first and continues first, so its newest samples have waited in its queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_100, 1_400})
+  void durationThatBeginsAfterAShortPauseOfAllNodesIsNotShortened(int pauseMillis) {
+    startCluster(3);
+    createTimers(DELAY, Duration.ofDays(1));
+    scenario.cluster.getNetwork().setLatency(Latency.ofMillis(30, 31));
+    scenario.runForMillis(500);
+    SimulatedProcess leader = scenario.getLeader(1).getNode().process();
+    List<SimulatedProcess> followers =
+        scenario.getFollowers(1).stream().map(machine -> machine.getNode().process()).toList();
+    leader.setPaused(true);
+    scenario.runForMillis(120);
+    followers.forEach(follower -> follower.setPaused(true));
+    scenario.runForMillis(pauseMillis);
+    scenario.cluster.getNetwork().setLatency(Latency.ofMicros(100, 500));
+    leader.setPaused(false);
+    scenario.runForMillis(300);
+
+    long startMillis = getTrueMillis();
+    scenario.scheduler.schedule(
+        Duration.ofMillis(10), () -> followers.forEach(follower -> follower.setPaused(false)));
+    InstanceView instance =
+        scenario.createInSlot(
+            scenario.getLeader(1),
+            Commands.createInstance(
+                "timers",
+                Commands.createVariables("")
+                    .put("delay", "PT10S")
+                    .put("due", "2100-01-01T00:00:00Z")),
+            0);
+
+    List<Long> timers = Collections.nCopies(INSTANCE_COUNT, instance.getInstanceKey());
+    assertTimersFireAt(timers, startMillis + 10_000);
   }
 
   @Test
@@ -118,6 +201,22 @@ class UndetectedClockErrorTest extends TimeTestBase {
         .allMatch(range -> range.getPartitionId() == 1);
     assertTimersWait(timers, "delay");
     runUntilMillis(startMillis + 30_500);
+    assertElement(timers, "due");
+  }
+
+  private void verifyTimersAcross(long faultTimeMillis, Runnable fault) {
+    startCluster(3);
+    long startMillis = getTrueMillis();
+    List<Long> timers = createTimers(Duration.ofSeconds(10), Duration.ofDays(1));
+    runUntilMillis(startMillis + faultTimeMillis);
+    fault.run();
+    assertTimersFireAt(timers, startMillis + 10_000);
+  }
+
+  private void assertTimersFireAt(List<Long> timers, long dueMillis) {
+    runUntilMillis(dueMillis - 120);
+    assertTimersWait(timers, "delay");
+    runUntilMillis(dueMillis + 300);
     assertElement(timers, "due");
   }
 

@@ -71,6 +71,9 @@ public final class PartitionClock {
   /** For how long the agreed clock has been behind the calendar time. */
   private long aheadDurationMillis;
 
+  /** An uptime. Reading all clocks takes a system call, so not every run of commands does. */
+  private long nextComparisonMillis;
+
   /** Until it is set, the calendar time lacks the time for which the partition had no leader. */
   private boolean isSynchronized;
 
@@ -169,7 +172,10 @@ public final class PartitionClock {
       aheadDurationMillis += Math.min(elapsedMillis, AGREEMENT_MILLIS);
     } else {
       aheadDurationMillis = 0;
-      long nextMillis = ignoresStep ? expectedMillis : agreedMillis;
+      long nextMillis =
+          ignoresStep || agreed.isEmpty()
+              ? expectedMillis
+              : selectNextMillis(agreedMillis, expectedMillis);
       moveCalendarForward(nextMillis, nextMillis - expectedMillis);
     }
     isSynchronized = !ignoresStep && (isSynchronized || agreed.isPresent());
@@ -179,6 +185,30 @@ public final class PartitionClock {
     }
     uptimeOffsets.updateOffsets(counters.timeMillis, nowMillis, session);
     return true;
+  }
+
+  /**
+   * Departs from the monotonic clock's {@code expectedMillis} only as far as a majority of clocks
+   * certainly does. {@code agreedMillis} can be the leader's own clock, which is ahead, or a sample
+   * that lacks its transit time. Following either would shorten durations.
+   */
+  private long selectNextMillis(long agreedMillis, long expectedMillis) {
+    if (lastUptimeMillis < nextComparisonMillis
+        && Math.abs(agreedMillis - expectedMillis) <= MAX_SKIPPED_MILLIS) {
+      return agreedMillis;
+    }
+    GroupClocks clocks = session.readClocks();
+    long minMillis = clocks.getWallClockBoundMillis(ClockTrust.CLOCK_UNVERIFIED);
+    long maxMillis =
+        -clocks.getMajorityMillis(reading -> -(reading.wallClockMillis() + reading.maxLagMillis()));
+    if (minMillis == 0) {
+      // A sample has expired since the agreement.
+      return expectedMillis;
+    }
+    long boundedMillis = Math.max(minMillis, Math.min(expectedMillis, maxMillis));
+    boolean isAgreed = Math.abs(agreedMillis - boundedMillis) <= MAX_SKIPPED_MILLIS;
+    nextComparisonMillis = isAgreed ? lastUptimeMillis + MAX_SKIPPED_MILLIS : 0;
+    return isAgreed ? agreedMillis : boundedMillis;
   }
 
   /** Records elapsed time that the calendar time omits, because no majority of clocks shows it. */
