@@ -13,6 +13,7 @@ import io.tierflow.simulation.cluster.SimulatedArchive;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
@@ -288,10 +289,36 @@ class StandbyDamageTest {
     scenario.cluster.waitUntil(
         "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
     archive.backUpPrimary(KEEP_ONE);
+    // A primary of 0.4.0, or an expiry that began before the fence, deletes these records.
+    archive.callStore(_ -> {
+      List<Long> sequences = archive.getFiles().listSequences();
+      for (long sequence : sequences.subList(0, sequences.size() - 1)) {
+        archive.getFiles().deleteRecord(sequence);
+      }
+      return sequences;
+    });
     scenario.runForMillis(2_000);
     standbyStore.failCalls(_ -> false);
 
-    assertThat(archive.waitForPromotion().getStandby().getIsSealed()).isTrue();
+    Restore restore = archive.waitForPromotion();
+    assertThat(restore.getStandby().getIsSealed()).isTrue();
+    assertThat(restore.getBaseNumber()).isEqualTo(1);
+    assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
+  }
+
+  @Test
+  void fencedPrimaryKeepsTheLogThatItsSuccessorIsLoading() {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    scenario.runForMillis(500);
+    archive.startPromotion(Standby.Promotion.PLANNED);
+    scenario.cluster.waitUntil(
+        "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
+    archive.backUpPrimary(KEEP_ONE);
+    scenario.runForMillis(2_000);
+    standbyStore.failCalls(_ -> false);
+
+    assertThat(archive.waitForPromotion().getBaseNumber()).as("reloads").isZero();
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 

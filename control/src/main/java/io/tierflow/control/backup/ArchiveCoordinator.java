@@ -154,7 +154,10 @@ final class ArchiveCoordinator {
         answerStandby(fence);
       }
     }
-    if (!isExpiring && millisSinceExpiry >= EXPIRY_INTERVAL_MILLIS) {
+    // A successor may still be loading any record, and a fenced primary's log no longer grows.
+    if (!isExpiring
+        && millisSinceExpiry >= EXPIRY_INTERVAL_MILLIS
+        && getBackups().getSuccessorClusterId() == 0) {
       expireRecords(archive);
     }
     if (!isCheckingBase && millisSinceBaseCheck >= BASE_CHECK_INTERVAL_MILLIS) {
