@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Restore;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The restore of a cluster that was itself restored reuses none of its keys. */
+/** A restore reuses no key of lost work, also if the lost cluster was itself restored. */
 @Tag("simulation")
 class RestoredKeyTest {
   private static final ClusterSettings ONE_NODE =
@@ -64,6 +65,43 @@ class RestoredKeyTest {
     assertThat(instanceCounters.subList(1, 3))
         .allMatch(counter -> counter > instanceCounters.getFirst() + Keys.MAX_COUNTER_BURST);
     assertThat(deploymentKeys).as("deployment keys").doesNotHaveDuplicates();
+  }
+
+  /** A job has the key of its element, which the backup has while the start listener runs. */
+  @Test
+  @ExpectedFailure(message = "key of the job after the restore")
+  void jobBehindAStartListenerGetsANewKey() {
+    String model =
+        Commands.readModel("listeners")
+            .replace("<zeebe:userTask />", "<zeebe:taskDefinition type=\"report\" />")
+            .replace("userTask", "serviceTask")
+            .replaceAll("(?s)<zeebe:taskListeners>.*</zeebe:taskListeners>", "");
+    backups.submitOperation(Commands.deployModel("listeners", model).toBuilder());
+    Request.Builder creation = Commands.createInstance("listeners", Commands.createVariables("id"));
+    long instanceKey =
+        SlotMoveScenario.requireOk(backups.sendRequest(creation)).getInstance().getInstanceKey();
+    long listenerJobKey = readJobKey(instanceKey);
+    Backup backup = backups.createBackup();
+    SlotMoveScenario.requireOk(backups.sendRequest(Commands.completeJob(listenerJobKey, 1)));
+    long lostJobKey = readJobKey(instanceKey);
+
+    restoreBackup(backup, Duration.ZERO);
+    SlotMoveScenario.requireOk(backups.sendRequest(Commands.completeJob(listenerJobKey, 2)));
+
+    assertThat(readJobKey(instanceKey))
+        .as("key of the job after the restore")
+        .isNotEqualTo(lostJobKey);
+  }
+
+  private long readJobKey(long instanceKey) {
+    long jobKey =
+        SlotMoveScenario.requireOk(backups.sendRequest(Commands.getInstance(instanceKey)))
+            .getInstance()
+            .getActiveElementsList()
+            .getLast()
+            .getJobKey();
+    assertThat(jobKey).isPositive();
+    return jobKey;
   }
 
   private void restoreBackup(Backup backup, Duration skew) {
