@@ -53,4 +53,7 @@ A tombstone under the manifest's name would make a cancellation atomic, but 0.4.
 ## Tests
 
 `RandomStoreFaultTest` fails in 71 of 400 seeds without these changes. With the first version of them it failed in 11 of 600, for two causes that no earlier test had shown: [a damaged newest record](bugs/damaged-newest-record-stops-archive.md) and
-[an object in an empty mount point](bugs/record-lists-object-of-empty-mount-point.md). Its clusters have one node each, and its store has no cache.
+[an object in an empty mount point](bugs/record-lists-object-of-empty-mount-point.md). Its clusters have one node each.
+
+A store that answers from a cache at the level of `ObjectStore` would only show that the lease needs current reads. One variant therefore runs the reads of `DirectoryStore` itself over a model of an NFS client's cache, one per process.
+Its listings are current. The first run passed 1,999 of 2,000 seeds, and [the other](bugs/fenced-primary-expires-log.md) fails without the cache too.

@@ -10,4 +10,5 @@
 
 **Cost.** Up to four further opens for each absent name.
 
-**Test.** `journal/models/lease.py` has the rule. The effect needs a caching file system: a FUSE model of nfs(5) showed it before the fix and not after. No real NFS client was tried, and the build has no test for it.
+**Test.** `journal/models/lease.py` has the rule. The effect needs a caching file system: a FUSE model of nfs(5) showed it before the fix and not after. No real NFS client was tried.
+The simulator now runs the reads of `DirectoryStore` over such a model: `RandomStoreFaultTest.passesSeedsWithCachedReads` detects the removal `store-revalidation`.

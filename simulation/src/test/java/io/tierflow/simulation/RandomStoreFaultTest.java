@@ -52,17 +52,24 @@ class RandomStoreFaultTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    runSeeds("1-32", false);
+    runSeeds("1-32", false, false);
   }
 
   /** A standby may have checked or loaded the object already, and a backup may be its base. */
   @Test
   void passesSeedsWithDamageToAnExistingObject() {
-    runSeeds("1-12", true);
+    runSeeds("1-12", true, false);
   }
 
-  private static void runSeeds(String defaultSeeds, boolean damagesExistingObject) {
-    new SeedRunner(seed -> new Run(seed, damagesExistingObject).runToEnd())
+  /** Each node reads the store as a directory on NFS. */
+  @Test
+  void passesSeedsWithCachedReads() {
+    runSeeds("1-6", true, true);
+  }
+
+  private static void runSeeds(
+      String defaultSeeds, boolean damagesExistingObject, boolean cachesReads) {
+    new SeedRunner(seed -> new Run(seed, damagesExistingObject, cachesReads).runToEnd())
         .runSeeds(
             SeedRunner.parseSeeds(System.getProperty("simulation.seeds", defaultSeeds)),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
@@ -82,13 +89,16 @@ class RandomStoreFaultTest {
     String damagedName = "";
     boolean hasLeftStore;
 
-    Run(long seed, boolean damagesExistingObject) {
+    Run(long seed, boolean damagesExistingObject, boolean cachesReads) {
       this.damagesExistingObject = damagesExistingObject;
       scenario = new Scenario(seed, ClusterSettings.createDefault(1, 2).withReplicationFactor(1));
       random = scenario.scheduler.getRandom().split();
       archive = new ArchiveScenario(scenario);
       primaryStore = archive.backups.archive;
       primaryStore.addStore(SECOND);
+      if (cachesReads) {
+        primaryStore.enableReadCaches();
+      }
       instanceKey = scenario.createRegister();
       writeValue(archive.backups, instanceKey, 0);
       valueByAcknowledgementMillis.put(0L, 0);

@@ -1,6 +1,7 @@
 package io.tierflow.simulation.cluster;
 
 import io.tierflow.archive.ArchiveAccess;
+import io.tierflow.archive.store.DirectoryStore;
 import io.tierflow.archive.store.ObjectStore;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.Scheduler;
@@ -31,6 +32,7 @@ public final class SimulatedArchive implements ObjectStore {
   /** What the calls reach. */
   private NavigableMap<String, byte[]> mountedContents;
 
+  private boolean cachesReads;
   private long capacityBytes = Long.MAX_VALUE;
   private Predicate<String> isUnavailable = _ -> false;
   private Latency latency = Latency.ofMillis(1, 20);
@@ -63,6 +65,62 @@ public final class SimulatedArchive implements ObjectStore {
     }
   }
 
+  /** One process's NFS client. The production code of a directory reads through its cache. */
+  private final class CachingClient implements ObjectStore {
+    private NavigableMap<String, byte[]> cachedContents = mountedContents;
+    private LookupCache cache = new LookupCache(scheduler, cachedContents);
+
+    @Override
+    public void putObject(String name, byte[] content) throws IOException {
+      cache.invalidatePath(name);
+      SimulatedArchive.this.putObject(name, content);
+    }
+
+    @Override
+    public boolean createObject(String name, byte[] content) throws IOException {
+      cache.invalidatePath(name);
+      return SimulatedArchive.this.createObject(name, content);
+    }
+
+    @Override
+    public byte @Nullable [] readObject(String name, int maxBytes) throws IOException {
+      return openDirectory().readObject(requireAvailable(name), maxBytes);
+    }
+
+    @Override
+    public OptionalLong findSizeBytes(String name) throws IOException {
+      return openDirectory().findSizeBytes(requireAvailable(name));
+    }
+
+    @Override
+    public List<String> listObjects(String directory) throws IOException {
+      return SimulatedArchive.this.listObjects(directory);
+    }
+
+    @Override
+    public void deleteObject(String name) throws IOException {
+      cache.invalidatePath(name);
+      SimulatedArchive.this.deleteObject(name);
+    }
+
+    @Override
+    public String getLocation(String name) {
+      return name;
+    }
+
+    @Override
+    public void close() {}
+
+    @SuppressWarnings("ReferenceEquality") // Each mount has its own map, and an empty cache.
+    private DirectoryStore openDirectory() {
+      if (cachedContents != mountedContents) {
+        cachedContents = mountedContents;
+        cache = new LookupCache(scheduler, cachedContents);
+      }
+      return new DirectoryStore(new CachingFileSystem(cache).getPath("/"));
+    }
+  }
+
   SimulatedArchive(Scheduler scheduler) {
     this(scheduler, new TreeMap<>());
   }
@@ -75,7 +133,9 @@ public final class SimulatedArchive implements ObjectStore {
 
   /** Returns the same store with failures and a latency of its own, as from another region. */
   public SimulatedArchive createView() {
-    return new SimulatedArchive(scheduler, contentByName);
+    SimulatedArchive view = new SimulatedArchive(scheduler, contentByName);
+    view.cachesReads = cachesReads;
+    return view;
   }
 
   /** Returns an empty store, which the clusters that use this one find at {@code location}. */
@@ -102,6 +162,11 @@ public final class SimulatedArchive implements ObjectStore {
     isUnavailable = condition;
   }
 
+  /** Applies to each location that a process uses for the first time from now on. */
+  public void enableReadCaches() {
+    cachesReads = true;
+  }
+
   public void setLatency(Latency callLatency) {
     latency = callLatency;
   }
@@ -114,7 +179,7 @@ public final class SimulatedArchive implements ObjectStore {
   ArchiveAccess createAccess(SimulatedProcess process) {
     Executor pool = process.createConcurrentExecutor();
     return new ArchiveAccess(
-        this::getStore,
+        location -> cachesReads ? getStore(location).new CachingClient() : getStore(location),
         (location, purpose) -> getStore(location).new Threads(pool, purpose.getThreadCount()));
   }
 
