@@ -12,9 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway's retry revives an expired message if that contradicts nothing, or else fails. */
@@ -117,9 +119,7 @@ class RetriedPublicationTest extends EngineFixture {
 
   @Test
   void clientsRepeatDoesNotAcknowledgeAMessageThatItsRetryCouldNotRevive() {
-    Request.Builder request = messages.createRequest("k", 1, TTL_MILLIS, 0, "");
-    request.getRequestIdBuilder().setClientSupplied(true);
-    client.sendAndExpectOk(request);
+    Request.Builder request = publishWithIdempotencyKey();
     long key = createReceiverAfterExpiry("k");
     messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
     assertIsNotAcknowledged(request.setIsRetry(true));
@@ -128,6 +128,54 @@ class RetriedPublicationTest extends EngineFixture {
 
     assertThat(client.sendRequest(request).getStatus()).isEqualTo(Response.Status.INTERNAL);
     assertThat(messages.getSeenValues(key)).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, false", "5, true"})
+  void retryRevivesNoMessageThatAConcurrentCallHasAcknowledged(int level, boolean isOfFirstCall) {
+    cluster.featureLevel = level;
+    Request.Builder retry = publishTwice(isOfFirstCall);
+    long key = createReceiverAfterExpiry("k");
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(key)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, false", "5, true"})
+  void retryKeepsTheSuccessThatAConcurrentCallHasGot(int level, boolean isOfFirstCall) {
+    cluster.featureLevel = level;
+    Request.Builder retry = publishTwice(isOfFirstCall);
+    long key = createReceiverAfterExpiry("k");
+    messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
+
+    client.sendAndExpectOk(retry);
+    client.sendAndExpectOk(retry.setIsRetry(false).setIssuedAtMillis(cluster.nowMillis));
+
+    assertThat(messages.getSeenValues(key)).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "messages taken after their expiry")
+  void retryRevivesNoMessageThatACallOfTheSameMillisecondHasAcknowledged() {
+    Request.Builder second = publishWithIdempotencyKey();
+    client.sendAndExpectOk(second);
+    long key = createReceiverAfterExpiry("k");
+
+    client.sendAndExpectOk(second.setIsRetry(true));
+
+    assertThat(messages.getSeenValues(key)).as("messages taken after their expiry").isEmpty();
+  }
+
+  @Test
+  void retryRevivesAMessageWithAnIdempotencyKey() {
+    Request.Builder request = publishWithIdempotencyKey();
+    long key = createReceiverAfterExpiry("k");
+
+    client.sendAndExpectOk(request.setIsRetry(true));
+
+    assertThat(messages.getSeenValues(key)).containsExactly(1);
   }
 
   @Test
@@ -188,6 +236,21 @@ class RetriedPublicationTest extends EngineFixture {
     Request.Builder request = messages.createRequest("k", value, TTL_MILLIS, sizeBytes, id);
     client.sendAndExpectOk(request);
     return request.setIsRetry(true);
+  }
+
+  private Request.Builder publishWithIdempotencyKey() {
+    Request.Builder request = messages.createRequest("k", 1, TTL_MILLIS, 0, "");
+    request.getRequestIdBuilder().setClientSupplied(true);
+    client.sendAndExpectOk(request);
+    return request;
+  }
+
+  /** Makes two calls with one idempotency key, and returns the retry of one of them. */
+  private Request.Builder publishTwice(boolean isOfFirstCall) {
+    Request.Builder first = publishWithIdempotencyKey();
+    Request.Builder second = first.clone().setIssuedAtMillis(first.getIssuedAtMillis() + 1);
+    client.sendAndExpectOk(second);
+    return (isOfFirstCall ? first : second).setIsRetry(true);
   }
 
   /** The gateway reports this status of a retry as an unknown outcome. */

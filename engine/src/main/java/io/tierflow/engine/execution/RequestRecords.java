@@ -112,6 +112,20 @@ public final class RequestRecords {
     }
   }
 
+  /** A stored response has no call id until {@link #markRepeated}. */
+  public static boolean isRepeated(Response stored) {
+    return stored.getCallId() != 0;
+  }
+
+  /** Records that a client's repeat has got the stored response, whose expiry stays. */
+  public void markRepeated(Transaction transaction, Request repeat) {
+    ByteString key = createKey(transaction, repeat);
+    Response stored = Records.readRecord(transaction, key, Response.parser());
+    if (stored != null && transaction.getFeatureLevel() >= 5) {
+      transaction.put(key, stored.toBuilder().setCallId(repeat.getCallId()).build().toByteString());
+    }
+  }
+
   /** Gives each completion that {@code instance} holds a record of its own. */
   public void moveCompletions(TransactionContext execution, Instance instance) {
     Transaction transaction = execution.getTransaction();

@@ -2,7 +2,6 @@ package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.GatewayId;
-import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.RequestRecords;
@@ -48,32 +47,56 @@ final class MessageCommands {
   }
 
   /**
-   * Restarts the TTL of the message that an unanswered attempt of this call has published, and
-   * returns {@code success}. If the message must stay expired, the gateway reports an unknown
-   * outcome instead. A client's own repeat changes nothing, because its first call may have been
-   * answered.
+   * Answers a request whose {@code success} is stored. Once a client's repeat may have acknowledged
+   * the message, no retry changes it or its record.
    */
-  Response answerRetry(Response success) {
-    if (!request.getIsRetry() || !PublicationAnswers.hasTimeToLive(request)) {
+  Response answerRepeat(Response success, RequestRecords records) {
+    if (!PublicationAnswers.hasTimeToLive(request) || RequestRecords.isRepeated(success)) {
       return success;
     }
-    Channel channel = getChannel();
-    BufferedMessage probe = createMessage(request.getPublishMessage());
-    for (BufferedMessage message : channel.getLog().findDuplicateCandidates(probe)) {
-      boolean isOfThisCall =
-          isRecordedInLog()
-              || request.getIssuedAtMillis()
-                  < message.getPublishTimeMillis() + SlotCommandTimes.TOLERANCE_MILLIS;
-      if (message.getKey() == success.getKey()
-          && isOfThisCall
-          && !execution.getCorrelator().tryRestartTimeToLive(channel, message)) {
-        return new Rejection(
-                Response.Status.REQUEST_EXPIRED,
-                "The message expired before its publication was acknowledged")
-            .toResponse();
+    for (BufferedMessage message :
+        getChannel().getLog().findDuplicateCandidates(createMessage(request.getPublishMessage()))) {
+      if (message.getKey() != success.getKey()) {
+        continue;
       }
+      // Only the attempts of one call share an issue time, and so this expiry.
+      if (message.getRequestExpiryMillis() != RequestRecords.getExpiryMillis(request)) {
+        records.markRepeated(execution.getTransaction(), request);
+        return success;
+      }
+      Response answer = answerRetry(message);
+      if (answer.getStatus() != Response.Status.OK && request.getRequestId().getClientSupplied()) {
+        records.putResponse(execution, request, createStoredFailure(answer));
+      }
+      return answer;
     }
     return success;
+  }
+
+  /** A client's repeat must not get the success that the gateway's retry was denied. */
+  private static Response createStoredFailure(Response denial) {
+    return denial.toBuilder()
+        .setStatus(Response.Status.INTERNAL)
+        .setErrorMessage(
+            denial.getErrorMessage()
+                + ", so a wait may have missed it. Publishing it again needs a new idempotency key")
+        .build();
+  }
+
+  /**
+   * Restarts the TTL of the message that an unanswered attempt of this call has published. If the
+   * message must stay expired, the gateway reports an unknown outcome.
+   */
+  private Response answerRetry(BufferedMessage message) {
+    if (request.getIsRetry()
+        && PublicationAnswers.hasTimeToLive(request)
+        && !execution.getCorrelator().tryRestartTimeToLive(getChannel(), message)) {
+      return new Rejection(
+              Response.Status.REQUEST_EXPIRED,
+              "The message expired before its publication was acknowledged")
+          .toResponse();
+    }
+    return Response.newBuilder().setKey(message.getKey()).build();
   }
 
   /** Returns whether a rejected retry on this publish's channel may have left a request record. */
@@ -107,7 +130,7 @@ final class MessageCommands {
     for (int index = 0; index < candidates.size(); index++) {
       BufferedMessage candidate = candidates.get(index);
       if (isRecordedInLog() && candidate.getRequestId().equals(message.getRequestId())) {
-        return answerRetry(Response.newBuilder().setKey(candidate.getKey()).build());
+        return answerRetry(candidate);
       }
     }
     if (command.hasPredecessor() && !canFollowPredecessor(command)) {

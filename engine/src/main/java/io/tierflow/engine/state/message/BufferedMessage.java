@@ -122,6 +122,10 @@ public final class BufferedMessage {
     return requestId;
   }
 
+  public long getRequestExpiryMillis() {
+    return publishTimeMillis + requestRetentionMillis;
+  }
+
   /** Makes this entry also the record of the request that published it. */
   public void setRequest(ByteString id, long retentionMillis) {
     requestId = id;
@@ -139,7 +143,7 @@ public final class BufferedMessage {
 
   /** Returns the time after which the entry is needed neither as message nor as request record. */
   long getPurgeTimeMillis() {
-    return Math.max(getExpiryMillis(), publishTimeMillis + requestRetentionMillis);
+    return Math.max(getExpiryMillis(), getRequestExpiryMillis());
   }
 
   /**
