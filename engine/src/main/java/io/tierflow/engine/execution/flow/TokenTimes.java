@@ -37,6 +37,16 @@ public final class TokenTimes {
     }
   }
 
+  /**
+   * Stores the time of a token that waits for another slot. That slot's clock can differ, so its
+   * answer can seem older than the wait, and each round trip would move the token back.
+   */
+  public static void storeMillis(Element element) {
+    if (element.getInstance().getClock().supportsLateSteps()) {
+      element.editDetails().setTokenMillis(getMillis(element));
+    }
+  }
+
   /** Makes the token of {@code element} follow the start of {@code owner}. */
   static void followStart(Element element, Element owner) {
     if (element.getInstance().getClock().isStepLate()) {

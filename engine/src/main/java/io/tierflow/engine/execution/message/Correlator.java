@@ -160,8 +160,13 @@ public final class Correlator {
     return null;
   }
 
-  /** Registers a subscriber unless it is registered, and answers its open when that is due. */
-  public void addSubscriber(SubscriptionAddress address, OpenSubscription open) {
+  /**
+   * Registers a subscriber unless it is registered, and answers its open when that is due.
+   *
+   * @param isStartEstimated whether the wait's start was corrected for a difference of the clocks
+   */
+  public void addSubscriber(
+      SubscriptionAddress address, OpenSubscription open, boolean isStartEstimated) {
     Channel channel = getChannel(address);
     SubscriberGroup group = channel.getGroup(address.getProcessId());
     Subscriber subscriber = channel.findSubscriber(address.getKey());
@@ -175,7 +180,7 @@ public final class Correlator {
               isEmbeddedHere ? "" : instance.getMailboxKey(),
               open.getCalledInstanceKey(),
               open.getWaitStartMillis());
-      channel.addSubscriber(group, subscriber);
+      channel.addSubscriber(group, subscriber, isStartEstimated);
       if (channel.getName().equals(Channel.MAIN_KEY_NAME)) {
         // It gets no message, so it needs no position in a queue.
         channel.endSubscriber(group, subscriber);

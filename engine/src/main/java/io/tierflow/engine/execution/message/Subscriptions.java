@@ -88,12 +88,14 @@ public final class Subscriptions implements EventSubscriptions {
     Element process = owner.getProcess();
     Subscription subscription =
         name.equals(Channel.SIGNAL_NAME) ? null : takeDetached(process, name, correlationKey);
-    assignSubscription(
-        owner,
-        event,
-        subscription == null
-            ? createSubscription(owner, name, correlationKey, getWaitStartMillis(owner, name))
-            : subscription);
+    if (subscription == null) {
+      subscription =
+          createSubscription(owner, name, correlationKey, getWaitStartMillis(owner, name));
+      if (!isLocal(subscription) || name.equals(Channel.SIGNAL_NAME)) {
+        TokenTimes.storeMillis(owner);
+      }
+    }
+    assignSubscription(owner, event, subscription);
   }
 
   @Override
@@ -398,7 +400,7 @@ public final class Subscriptions implements EventSubscriptions {
       remoteOpens.addEntry(subscription.getKey(), command);
       return;
     }
-    execution.getCorrelator().addSubscriber(address, open);
+    execution.getCorrelator().addSubscriber(address, open, false);
     if (!subscription.isDrained()) {
       localOpens.addEntry(subscription.getKey(), command);
     }

@@ -264,14 +264,16 @@ public final class Channel {
   }
 
   /** Inserts a new subscriber behind those of its group that began to wait no later. */
-  public void addSubscriber(SubscriberGroup group, Subscriber subscriber) {
+  public void addSubscriber(
+      SubscriberGroup group, Subscriber subscriber, boolean isStartEstimated) {
     if (isAnnouncement(name)) {
       subscriber.markAnnouncement();
     }
     long livePosition = isSignal() ? 0 : getLivePosition(group);
     subscriber.openPosition = livePosition == 0 ? log.getEndPosition() : livePosition;
     subscribers.addEntry(subscriber.getKey(), subscriber);
-    long previousKey = isSignal() ? group.lastSubscriberKey : findPredecessor(group, subscriber);
+    long previousKey =
+        isSignal() ? group.lastSubscriberKey : findPredecessor(group, subscriber, isStartEstimated);
     long nextKey =
         previousKey == 0 ? group.getFirstSubscriberKey() : getSubscriber(previousKey).getNextKey();
     linkSubscribers(group, previousKey, subscriber.getKey());
@@ -402,10 +404,12 @@ public final class Channel {
    * wait counts from there. Only one with a buffered message, which it could miss there, goes too
    * early. All that it passes then match that message too, so none is settled.
    */
-  private long findPredecessor(SubscriberGroup group, Subscriber subscriber) {
+  private long findPredecessor(
+      SubscriberGroup group, Subscriber subscriber, boolean isStartEstimated) {
     long key = group.lastSubscriberKey;
     if (key != 0
         && !isAnnouncement(name)
+        && hasUncertainOrder(subscriber, getSubscriber(key), isStartEstimated)
         && tryQueueByArrival(group, subscriber, getSubscriber(key))) {
       return key;
     }
@@ -432,15 +436,21 @@ public final class Channel {
     return group.lastSubscriberKey;
   }
 
+  /** One instance's starts come from one clock, but each estimate includes its open's delay. */
+  private static boolean hasUncertainOrder(
+      Subscriber subscriber, Subscriber last, boolean isStartEstimated) {
+    return subscriber.getRootInstanceKey() != last.getRootInstanceKey()
+        || (isStartEstimated && !subscriber.isOrderedByKey(last));
+  }
+
   /**
-   * A wait that began within the tolerance queues behind those of other instances, so that no clock
-   * decides their order, unless that costs {@code subscriber} its next buffered message.
+   * A wait that began within the tolerance queues behind the others, so that no clock decides their
+   * order, unless that costs {@code subscriber} its next buffered message.
    */
   private boolean tryQueueByArrival(SubscriberGroup group, Subscriber subscriber, Subscriber last) {
     long ageMillis = state.getTransaction().getTimeMillis() - subscriber.waitStartMillis;
     if (subscriber.waitStartMillis >= last.waitStartMillis
-        || ageMillis >= SlotCommandTimes.TOLERANCE_MILLIS
-        || subscriber.getRootInstanceKey() == last.getRootInstanceKey()) {
+        || ageMillis >= SlotCommandTimes.TOLERANCE_MILLIS) {
       return false;
     }
     MessageLog.SearchResult next = getCursor(group).searchFirst(subscriber);
