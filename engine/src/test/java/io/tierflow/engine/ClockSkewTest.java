@@ -8,6 +8,7 @@ import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.Records;
@@ -39,7 +40,9 @@ class ClockSkewTest extends EngineFixture {
                 .formatted(index);
         items.add(createNode(waitType, "choice" + index, flows));
         alternatives.append(
-            connectItems("choice" + index, createCatch("other" + index, createMessage("pause"))));
+            connectItems(
+                "choice" + index,
+                createCatch("other" + index, createTimer("timeDuration", "PT1H"))));
       }
       items.add(createCatch("wait" + index, createMessage(name)));
       client.publishMessage(name, "remote", HOUR_MILLIS, "{}");

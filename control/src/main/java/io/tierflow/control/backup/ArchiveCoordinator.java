@@ -9,6 +9,7 @@ import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.archive.schema.PrimaryHeartbeat;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.Fencing;
 import io.tierflow.protocol.Restores;
 import io.tierflow.protocol.schema.ArchiveState;
 import io.tierflow.protocol.schema.BackupSchedule;
@@ -68,11 +69,6 @@ final class ArchiveCoordinator {
     formerArchives = new FormerArchives(context, this::recordSuccessor);
   }
 
-  /** Returns the location of the archive that {@code schedule} asks for, or the empty string. */
-  static String getLocation(BackupSchedule schedule) {
-    return schedule.hasArchive() ? schedule.getSettings().getLocation() : "";
-  }
-
   /**
    * Returns {@link BackupManifest#getArchiveSequence} for a cut that ends now, in the archive's
    * store.
@@ -117,9 +113,7 @@ final class ArchiveCoordinator {
 
   /** Call it before the state has the {@code next} schedule. */
   void changeSchedule(BackupSchedule next) throws RefusalException {
-    boolean leavesArchive =
-        getBackups().hasArchive()
-            && !getLocation(getBackups().getSchedule()).equals(getLocation(next));
+    boolean leavesArchive = Fencing.leavesArchive(getBackups(), next);
     formerArchives.changeSchedule(next, leavesArchive);
     if (leavesArchive) {
       stopArchive();
@@ -131,7 +125,7 @@ final class ArchiveCoordinator {
 
   void onTick(long tickMillis) {
     formerArchives.onTick();
-    String location = getLocation(getBackups().getSchedule());
+    String location = Fencing.getLocation(getBackups().getSchedule());
     if (location.isEmpty() || Restores.isInProgress(state.getHeader().getRestore())) {
       return;
     }
@@ -183,7 +177,7 @@ final class ArchiveCoordinator {
     completedBackupCount++;
     isBackupRequested = false;
     ArchiveState chain = getBackups().getArchive();
-    if (getLocation(getBackups().getSchedule()).equals(location)
+    if (Fencing.getLocation(getBackups().getSchedule()).equals(location)
         && findBaseSequence(chain) != 0
         && ArchiveFiles.isChainedFrom(chain.getStartSequence(), manifest.getArchiveSequence())) {
       editChain().setHasBase(true);

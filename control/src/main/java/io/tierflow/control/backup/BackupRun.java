@@ -14,6 +14,7 @@ import io.tierflow.archive.schema.BackupManifest;
 import io.tierflow.control.backup.CutScheduler.OrderedCut;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.Fencing;
 import io.tierflow.protocol.schema.ArchiveState;
 import io.tierflow.protocol.schema.Backup;
 import io.tierflow.protocol.schema.BackupReport;
@@ -133,7 +134,7 @@ final class BackupRun {
   }
 
   private boolean hasArchiveLocation(BackupState backups) {
-    return ArchiveCoordinator.getLocation(backups.getSchedule()).equals(settings.getLocation());
+    return Fencing.getLocation(backups.getSchedule()).equals(settings.getLocation());
   }
 
   /** Whether the backup exists, and may have replaced older ones. */

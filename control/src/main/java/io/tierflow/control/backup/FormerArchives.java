@@ -39,13 +39,13 @@ final class FormerArchives {
     state = context.state();
   }
 
-  /**
-   * Call it before the state has the {@code next} schedule. One without the lease is the operator's
-   * way to serve during an outage, so it gives up all leases at once.
-   */
+  /** Call it before the state has the {@code next} schedule. */
   void changeSchedule(BackupSchedule next, boolean leavesArchive) throws RefusalException {
+    String refusal = Fencing.findScheduleRefusal(state.getHeader(), next);
+    if (refusal != null) {
+      throw new RefusalException(refusal);
+    }
     BackupState backups = state.getHeader().getBackups();
-    boolean keepsLeases = next.getIntervalMillis() == 0 || next.getArchive().getUsesLease();
     List<FormerArchive> archives = new ArrayList<>(backups.getFormerArchivesList());
     if (leavesArchive) {
       archives.add(
@@ -55,7 +55,7 @@ final class FormerArchives {
               .setRequiresLease(backups.getArchive().getRequiresLease())
               .build());
     }
-    if (!keepsLeases) {
+    if (!Fencing.keepsLeases(next)) {
       archives.replaceAll(archive -> archive.toBuilder().clearRequiresLease().build());
     }
     List<FormerArchive> optional =
@@ -67,10 +67,6 @@ final class FormerArchives {
       setArchives(archives.stream().distinct().toList());
       // A running call may have stored its record before the last ones of an equal archive.
       stop();
-    } else if (optional.size() < archives.size()) {
-      throw new RefusalException(
-          "below feature level %d the lease cannot be withdrawn safely; finalize the upgrade, or first set the same schedule with '--fencing manual'"
-              .formatted(Fencing.FEATURE_LEVEL));
     } else {
       // The metadata cannot list them, so only this leader tries.
       archives.forEach(archive -> clientByArchive.computeIfAbsent(archive, this::startEnding));

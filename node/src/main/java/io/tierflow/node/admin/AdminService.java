@@ -10,6 +10,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.tierflow.node.core.NodeCore;
+import io.tierflow.protocol.Fencing;
 import io.tierflow.protocol.Histories;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
@@ -18,9 +19,11 @@ import io.tierflow.protocol.schema.ContinueWithoutRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.InitClusterResponse;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The gRPC service behind the operator commands. */
 public final class AdminService {
@@ -71,10 +74,7 @@ public final class AdminService {
             createHandler(
                 loop,
                 (ControlRequest request, Consumer<ControlResponse> callback) -> {
-                  String refusal =
-                      request.hasDeploy()
-                          ? "Use DeployResource, which validates the resources"
-                          : Histories.findMoveRefusal(core.getMetadata(), request);
+                  String refusal = findRefusal(core.getMetadata(), request);
                   if (refusal != null) {
                     callback.accept(
                         ControlResponse.newBuilder()
@@ -135,5 +135,15 @@ public final class AdminService {
         .setType(MethodDescriptor.MethodType.UNARY)
         .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
         .build();
+  }
+
+  /** Returns why this node does not pass {@code request} to the control leader, or null. */
+  static @Nullable String findRefusal(Metadata metadata, ControlRequest request) {
+    if (request.hasDeploy()) {
+      return "Use DeployResource, which validates the resources";
+    }
+    return request.hasScheduleBackups()
+        ? Fencing.findScheduleRefusal(metadata, request.getScheduleBackups())
+        : Histories.findMoveRefusal(metadata, request);
   }
 }
