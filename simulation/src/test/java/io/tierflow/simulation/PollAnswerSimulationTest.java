@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A poll is answered with "no jobs" only on evidence from every slot. */
@@ -120,8 +121,19 @@ class PollAnswerSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 10})
-  void pollGetsAJobWhoseRequestedTimeoutIsShorterThanItsTransit(long jobTimeoutMillis) {
+  @CsvSource({
+    "1, LEVEL_UNSPECIFIED",
+    "10, LEVEL_UNSPECIFIED",
+    "1, INSTANCES",
+    "10, INSTANCES",
+    "1, ELEMENTS",
+    "10, ELEMENTS",
+    "1, VARIABLES",
+    "10, VARIABLES"
+  })
+  void pollGetsAJobWhoseRequestedTimeoutIsShorterThanItsTransit(
+      long jobTimeoutMillis, Level level) {
+    setHistoryLevel(level);
     Machine gateway = scenario.getFollowers(1).getFirst();
     startInstances(1);
     delayLinks(gateway, 12);
@@ -131,10 +143,8 @@ class PollAnswerSimulationTest {
                 .setType("work")
                 .setTimeout(jobTimeoutMillis)
                 .build());
-    Recorder poll = new Recorder();
 
-    StockWorkerModel.callGateway(
-        gateway, core -> core.pollJobs(selection, MAX_JOBS, NO_WAIT, poll));
+    Recorder poll = startNamedPoll(gateway, selection);
 
     assertThat(scenario.waitForResult(poll.answers).jobs()).hasSize(1);
   }
@@ -547,7 +557,11 @@ class PollAnswerSimulationTest {
   }
 
   private void recordElements() {
-    HistorySettings.Builder settings = HistorySettings.newBuilder().setLevel(Level.ELEMENTS);
+    setHistoryLevel(Level.ELEMENTS);
+  }
+
+  private void setHistoryLevel(Level level) {
+    HistorySettings.Builder settings = HistorySettings.newBuilder().setLevel(level);
     scenario.submitOperation(
         ControlRequest.newBuilder()
             .setHistory(HistoryOperation.newBuilder().setConfigure(settings)));
