@@ -9,9 +9,12 @@
 **Fix.** The node repeats that command after the call has failed, for a minute or until the first job's deadline. If it is stored, a repeat gets the jobs. If the partition rejects it, or has another call's result, the node returns the jobs and releases the claim.
 The partition cannot tell this repeat from a late copy of the first command, which it already handles.
 
-**Cost.** One more command after such a failure.
+**My first version** passed its test and changed nothing on real nodes. After 5 s without an answer from a partition, the router refuses each new command at once, and so refused the repeat.
+It also refused the release of a claim, so a poll that had failed with `UNAVAILABLE` in an outage blocked its key as well. Both commands are now submitted again every 500 ms.
+
+**Cost.** One more command after such a failure. During an outage, each call that may have a claim tries its command for up to a minute; the calls that the outage refuses do not.
 
 **Open.** The claim stays if the node fails, or the partition does not answer in that time. A killed claimant looks like a paused one, which would return its jobs after the repeat has denied them: that gave 135 wrong results of 400.
 The node's restart would prove the kill, but a claim does not store its node and process. That field was not added. `PollClaimSimulationTest.repeatWithRoomGetsTheJobAfterTheKillOfTheFirstCallsNode` is expected to fail.
 
-**Test.** `IdempotentPollClaimTest.resultWithAnUnknownOutcomeIsStoredLaterOrEndsItsClaim`.
+**Test.** `IdempotentPollClaimTest.resultWithAnUnknownOutcomeIsStoredLaterOrEndsItsClaim` and `releaseThatTheRouterRefusesIsRepeated`.

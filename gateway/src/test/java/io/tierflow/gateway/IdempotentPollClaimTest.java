@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.gateway.testing.FakeJobs;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.StorePollResult;
@@ -124,6 +125,37 @@ class IdempotentPollClaimTest {
     fixture.waitUntil(() -> results.size() == 2 && claimantIds.isEmpty() == isRejected);
     assertThat(results.getLast()).isEqualTo(results.getFirst());
     assertThat(fixture.callOnLoop(jobs.returnedLeaseIds::size)).isEqualTo(isRejected ? 1 : 0);
+  }
+
+  /** A fence makes the router refuse calls at once, as an outage does after 5 s. */
+  @Test
+  void releaseThatTheRouterRefusesIsRepeated() throws Exception {
+    Future<HttpResponse<String>> response = startPoll();
+    setSuccessorClusterId(1);
+    fixture.callOnLoop(() -> {
+      fixture.core.stopJobDelivery();
+      return true;
+    });
+    assertThat(response.get().statusCode()).isEqualTo(503);
+    // A later call's refusal shows that the router has handled the release.
+    HttpRequest laterPoll =
+        IdempotentPollExpiryTest.createPoll(fixture.server.getHttpPort(), "later", TIMEOUT_MILLIS);
+    assertThat(http.send(laterPoll, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(503);
+    assertThat(claimantIds).hasSize(1);
+
+    setSuccessorClusterId(0);
+
+    fixture.waitUntil(claimantIds::isEmpty);
+  }
+
+  private void setSuccessorClusterId(long clusterId) throws Exception {
+    fixture.callOnLoop(() -> {
+      Metadata.Builder metadata = fixture.core.getMetadata().toBuilder();
+      metadata.getBackupsBuilder().setSuccessorClusterId(clusterId);
+      fixture.core.onMetadata(metadata.build());
+      return true;
+    });
   }
 
   private Future<HttpResponse<String>> startPoll() throws Exception {

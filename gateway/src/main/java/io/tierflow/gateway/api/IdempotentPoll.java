@@ -70,6 +70,9 @@ final class IdempotentPoll implements JobListener {
   private final JobListener client;
   private State state = State.CLAIMING;
 
+  /** False for the calls that an outage refuses, so that those leave no repeated command. */
+  private boolean mayHaveClaim;
+
   IdempotentPoll(
       ClientApi api,
       JobSelection selection,
@@ -106,6 +109,8 @@ final class IdempotentPoll implements JobListener {
         StorePollResult.newBuilder().setClaim(claim),
         options.withTimeoutMillis(timeoutMillis),
         result -> {
+          mayHaveClaim |=
+              result.outcome() == Outcome.NOT_FOUND || result.outcome() == Outcome.UNKNOWN;
           switch (result.outcome()) {
             case OK -> writeStoredJobs(result, worker);
             case NOT_FOUND -> {
@@ -212,9 +217,9 @@ final class IdempotentPoll implements JobListener {
       return;
     }
     PollResult ownResult = command.getResult();
-    submitCommand(
+    submitDetachedCommand(
         command,
-        createDetachedOptions(timeoutMillis),
+        timeoutMillis,
         result -> {
           if (result.outcome() == Outcome.ALREADY_EXISTS || isOtherResult(result, ownResult)) {
             worker.returnJobsAndRun(ownResult.getJobsList(), this::releaseClaim);
@@ -273,18 +278,35 @@ final class IdempotentPoll implements JobListener {
     api.submitCommand(request, commandOptions, callback);
   }
 
-  /** Returns the options of a command that outlasts the client's deadline and its cancellation. */
-  private CallOptions createDetachedOptions(long timeoutMillis) {
-    return new CallOptions(timeoutMillis, options.idempotencyKey(), () -> false);
+  /**
+   * Submits a command that outlasts the client's deadline and its cancellation. The router refuses
+   * it at once during a long outage, so it is submitted again until {@code timeoutMillis} is over.
+   */
+  private void submitDetachedCommand(
+      StorePollResult.Builder command, long timeoutMillis, Consumer<CallResult> callback) {
+    long startNanos = System.nanoTime();
+    submitCommand(
+        command,
+        new CallOptions(timeoutMillis, options.idempotencyKey(), () -> false),
+        result -> {
+          long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+          long remainingMillis = timeoutMillis - elapsedMillis - LOOKUP_INTERVAL_MILLIS;
+          if (result.outcome() == Outcome.UNAVAILABLE && mayHaveClaim && remainingMillis > 0) {
+            api.getReplyQueue()
+                .scheduleOnIoThread(
+                    LOOKUP_INTERVAL_MILLIS,
+                    () -> submitDetachedCommand(command, remainingMillis, callback));
+          } else {
+            callback.accept(result);
+          }
+        });
   }
 
   /** Ends the call. */
   private void releaseClaim() {
     state = State.ENDED;
-    submitCommand(
-        StorePollResult.newBuilder().setReleaseClaim(true),
-        createDetachedOptions(Limits.MAX_RETRY_MILLIS),
-        _ -> {});
+    submitDetachedCommand(
+        StorePollResult.newBuilder().setReleaseClaim(true), Limits.MAX_RETRY_MILLIS, _ -> {});
   }
 
   @Override
