@@ -12,6 +12,9 @@ The partition cannot tell this repeat from a late copy of the first command, whi
 **My first version** passed its test and changed nothing on real nodes. After 5 s without an answer from a partition, the router refuses each new command at once, and so refused the repeat.
 It also refused the release of a claim, so a poll that had failed with `UNAVAILABLE` in an outage blocked its key as well. Both commands are now submitted again every 500 ms.
 
+On three real nodes with one replica per partition, one node was paused under 24 keyed polls, then killed and restarted. Before, all 7 repeats of polls with an unknown outcome got 503, in two runs, and so did one of a refused poll.
+Now all 7 get their job, and no repeat fails.
+
 **Cost.** One more command after such a failure. During an outage, each call that may have a claim tries its command for up to a minute; the calls that the outage refuses do not.
 
 **Open.** The claim stays if the node fails, or the partition does not answer in that time. A killed claimant looks like a paused one, which would return its jobs after the repeat has denied them: that gave 135 wrong results of 400.
