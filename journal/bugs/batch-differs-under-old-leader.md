@@ -12,6 +12,6 @@
 | **Refuse those filters below level 5** | Chosen |
 
 **Cost.** Until the finalization, a selection by variable or main key needs a search and a list of keys. The audit's batches now select by business id.
-A batch that a node of 0.4.0 has accepted is not checked.
+A batch that a node of 0.4.0 has accepted was [checked only later](old-node-accepts-batch-with-two-meanings.md).
 
 **Test.** `BatchSelectionTest.levelFourRefusesWhatAnOldLeaderAppliesDifferently`.

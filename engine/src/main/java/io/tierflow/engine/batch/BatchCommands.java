@@ -22,6 +22,7 @@ import io.tierflow.protocol.schema.Response;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,7 @@ public final class BatchCommands {
       throw Rejection.createNotFound(
           "resolve the incidents of", "process instance", request.getMissingInstanceKey());
     }
+    checkFilter(request);
     BatchChange.Creation.Builder creation = request.toBuilder();
     BatchDefinition definition = request.getDefinition();
     BatchView.Builder view =
@@ -115,6 +117,13 @@ public final class BatchCommands {
     return StoredBatch.createBatch(transaction, index, view, creation.build(), slots);
   }
 
+  private void checkFilter(BatchChange.Creation creation) throws Rejection {
+    Optional<String> refusal = StoredBatch.findRefusal(transaction, creation);
+    if (refusal.isPresent()) {
+      throw new Rejection(Response.Status.FAILED_PRECONDITION, refusal.get());
+    }
+  }
+
   /** A version that is deployed while the batch runs must not change its target. */
   private long findTargetKey(BatchDefinition definition) throws Rejection {
     List<String> processIds =
@@ -141,6 +150,9 @@ public final class BatchCommands {
     if (mode != batch.getMode()) {
       if (batch.getMode() == BatchMode.CANCEL && !batch.hasEnded()) {
         throw Rejection.createInvalidState(intent, ENTITY, batchKey, "it is being cancelled");
+      }
+      if (mode == BatchMode.RUN) {
+        checkFilter(batch.parseCreation());
       }
       batch.setMode(mode);
     }

@@ -7,7 +7,6 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.BatchMessage;
 import io.tierflow.engine.schema.SlotCommand;
@@ -138,6 +137,12 @@ public final class BatchCoordinator {
         return;
       }
       StoredBatch batch = requireNonNull(StoredBatch.findBatch(transaction, index, batchKey));
+      // A leader of version 0.4.0 may have stored or resumed it without this check.
+      if (roundKey == 0
+          && batch.getMode() == BatchMode.RUN
+          && StoredBatch.findRefusal(transaction, batch.parseCreation()).isPresent()) {
+        batch.setMode(BatchMode.SUSPEND);
+      }
       if (batch.getMode() == roundMode && !batch.getPendingSlots().isEmpty()) {
         batch.applyReports(reports);
       }
@@ -155,10 +160,7 @@ public final class BatchCoordinator {
           batch.getMode() == BatchMode.RUN
               && slotsByPartition.keySet().stream().anyMatch(this::needsCreation)
               && (!isLarge() || isAmongFirstLarge());
-      BatchChange.Creation creation =
-          sendsCreation
-              ? Records.parseRecord(BatchChange.Creation.parser(), batch.readCreation())
-              : null;
+      BatchChange.Creation creation = sendsCreation ? batch.parseCreation() : null;
       long nextRoundKey = transaction.generateKey();
       transaction.runAfterSuccess(() -> {
         beginRound(nextRoundKey, order.getMode());

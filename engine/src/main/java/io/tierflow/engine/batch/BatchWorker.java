@@ -31,6 +31,11 @@ public final class BatchWorker {
     @Nullable BatchOperation operation;
     @Nullable SlotPass pass;
 
+    /**
+     * The feature level at which {@code operation} was refused, or 0. It waits for a higher one.
+     */
+    int refusedLevel;
+
     void closePass() {
       if (pass != null) {
         pass.releaseSlots(Slots.createRange(0, Slots.COUNT));
@@ -48,13 +53,20 @@ public final class BatchWorker {
   /** The report leaves after the commit of all items that it counts. */
   public void executeOrder(BatchMessage message, Transaction transaction) {
     long newToken = transaction.generateKey();
+    int level = transaction.getFeatureLevel();
+    // A coordinator of version 0.4.0 orders any batch, and cannot be told to suspend it.
+    boolean isRefused =
+        message.getOrder().hasCreation()
+            && StoredBatch.findRefusal(transaction, message.getOrder().getCreation()).isPresent();
     transaction.runAfterSuccess(() -> {
       Session session =
           sessionsByBatchKey.computeIfAbsent(message.getBatchKey(), _ -> new Session());
       session.contactMillis = host.getMonotonicMillis();
       boolean isCurrent = session.token != 0 && session.token == message.getToken();
       BatchMessage.Report.Builder report =
-          isCurrent ? obeyOrder(session, message) : BatchMessage.Report.newBuilder();
+          isCurrent
+              ? obeyOrder(session, message, level, isRefused)
+              : BatchMessage.Report.newBuilder();
       if (isCurrent || session.token == 0) {
         session.token = newToken;
       }
@@ -92,12 +104,14 @@ public final class BatchWorker {
     }
   }
 
-  private BatchMessage.Report.Builder obeyOrder(Session session, BatchMessage message) {
+  private BatchMessage.Report.Builder obeyOrder(
+      Session session, BatchMessage message, int level, boolean isRefused) {
     BatchMessage.Order order = message.getOrder();
     if (order.getMode() != BatchMode.RUN) {
       session.operation = null;
     } else if (order.hasCreation() && session.operation == null) {
       session.operation = SharedOperations.getOperation(message.getBatchKey(), order.getCreation());
+      session.refusedLevel = isRefused ? level : 0;
     }
     if (session.pass != null && session.pass.getMode() != order.getMode()) {
       session.closePass();
@@ -109,7 +123,9 @@ public final class BatchWorker {
         sessionsByBatchKey.values().stream().filter(other -> other.operation != null).count();
     BatchMessage.Report.Builder report =
         session.pass.assignSlots(
-            BatchKeys.parseSlots(order.getSlots()), session.operation, (int) runningCount);
+            BatchKeys.parseSlots(order.getSlots()),
+            level > session.refusedLevel ? session.operation : null,
+            (int) runningCount);
     // The session outlasts its batch, and any number of batches can end within its timeout.
     if (session.pass.tryReleaseOperation()) {
       session.operation = null;

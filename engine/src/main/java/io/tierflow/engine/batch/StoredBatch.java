@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.BatchDirectory;
 import io.tierflow.engine.schema.BatchMessage;
 import io.tierflow.engine.schema.BatchRecord;
 import io.tierflow.engine.schema.SlotCursor;
+import io.tierflow.protocol.BatchFilterLevels;
 import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.BatchChange;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +82,21 @@ final class StoredBatch {
     return directory == null ? List.of() : directory.getBatchKeysList();
   }
 
+  /** Returns why a batch must not run yet. A gateway of version 0.4.0 does not check that. */
+  static Optional<String> findRefusal(Transaction transaction, BatchChange.Creation creation) {
+    return BatchFilterLevels.findRefusal(
+        creation.getDefinition(),
+        transaction.getFeatureLevel(),
+        ids -> {
+          List<ByteString> keys =
+              ids.stream()
+                  .map(id -> Definitions.createNameKey(RecordKind.LATEST_VERSION, id))
+                  .toList();
+          keys.forEach(transaction::prefetchKey);
+          return keys.stream().anyMatch(key -> transaction.get(key) != null);
+        });
+  }
+
   long getKey() {
     return record.getView().getBatchKey();
   }
@@ -101,6 +120,10 @@ final class StoredBatch {
   /** Returns the serialized {@link BatchChange.Creation}. */
   ByteString readCreation() {
     return requireNonNull(transaction.get(BatchKeys.createCreationKey(getKey())));
+  }
+
+  BatchChange.Creation parseCreation() {
+    return Records.parseRecord(BatchChange.Creation.parser(), readCreation());
   }
 
   BatchView describeBatch() {

@@ -3,10 +3,9 @@ package io.tierflow.gateway.api;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.call.Requests;
-import io.tierflow.gateway.validation.BatchFilterLevels;
 import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.gateway.validation.Commands;
-import io.tierflow.gateway.validation.InvalidRequestException;
+import io.tierflow.protocol.BatchFilterLevels;
 import io.tierflow.protocol.Batches;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -177,12 +177,12 @@ public final class BatchCalls {
    */
   private void checkCreation(BatchChange.Creation.Builder creation) {
     int level = featureLevel.getAsInt();
-    try {
-      BatchFilterLevels.checkFilter(
-          creation.getDefinition(), level, level < 5 ? listProcessIds()::contains : _ -> false);
-    } catch (InvalidRequestException e) {
-      callback.accept(
-          CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+    Set<String> processIds = level < 5 ? listProcessIds() : Set.of();
+    Optional<String> refusal =
+        BatchFilterLevels.findRefusal(
+            creation.getDefinition(), level, ids -> ids.stream().anyMatch(processIds::contains));
+    if (refusal.isPresent()) {
+      callback.accept(CallResult.createFailure(Outcome.INVALID_ARGUMENT, refusal.get()));
       return;
     }
     if (level < 5) {

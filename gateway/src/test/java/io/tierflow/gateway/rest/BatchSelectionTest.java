@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tierflow.gateway.validation.BatchFilterLevels;
 import io.tierflow.gateway.validation.BatchRequests;
 import io.tierflow.gateway.validation.InvalidRequestException;
+import io.tierflow.protocol.BatchFilterLevels;
 import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.InstanceFilter;
 import io.tierflow.runtime.testing.ExpectedFailure;
@@ -110,10 +110,12 @@ class BatchSelectionTest {
     BatchDefinition definition =
         BatchDefinition.newBuilder().setCancel(true).setFilter(parseFilter(filter)).build();
 
-    BatchFilterLevels.checkFilter(definition, 5, "process"::equals);
-    Throwable refusal =
-        catchThrowable(() -> BatchFilterLevels.checkFilter(definition, 4, "process"::equals));
-    assertThat(refusal instanceof InvalidRequestException).isEqualTo(isRefused);
+    assertThat(BatchFilterLevels.findRefusal(definition, 5, ids -> ids.contains("process")))
+        .isEmpty();
+    assertThat(
+            BatchFilterLevels.findRefusal(definition, 4, ids -> ids.contains("process"))
+                .isPresent())
+        .isEqualTo(isRefused);
   }
 
   @Test
@@ -124,8 +126,7 @@ class BatchSelectionTest {
             .setFilter(parseFilter("{'errorMessage':{'$like':'a*'}}"))
             .build();
 
-    assertThat(catchThrowable(() -> BatchFilterLevels.checkFilter(definition, 4, _ -> true)))
-        .isNull();
+    assertThat(BatchFilterLevels.findRefusal(definition, 4, _ -> true)).isEmpty();
   }
 
   /** The Java client sends these bytes for an empty {@code in(...)}, and also for an unset one. */

@@ -1,31 +1,46 @@
-package io.tierflow.gateway.validation;
+package io.tierflow.protocol;
 
 import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.FilterCondition.Operator;
 import io.tierflow.protocol.schema.InstanceFilter;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Below feature level 5 a node of version 0.4.0 can lead a partition. This refuses the conditions
- * that such a leader evaluates differently from a search. Throws InvalidRequestException.
+ * Below feature level 5 a node of version 0.4.0 can accept a batch or lead a partition. This finds
+ * the conditions to which that version gives another meaning. Both the gateway and the engine check
+ * them, since either can have that version.
  */
 public final class BatchFilterLevels {
   private BatchFilterLevels() {}
 
-  /** {@code isProcessId} tells whether a deployed process has an id. */
-  public static void checkFilter(
-      BatchDefinition definition, int featureLevel, Predicate<String> isProcessId) {
-    if (featureLevel < 5) {
-      checkConditions(definition.getFilter(), definition.hasResolveWithRetries(), isProcessId);
+  /**
+   * Returns why the batch must not run at {@code featureLevel}, if it must not.
+   *
+   * @param containsProcessId whether any of some ids is that of a deployed process
+   */
+  public static Optional<String> findRefusal(
+      BatchDefinition definition, int featureLevel, Predicate<List<String>> containsProcessId) {
+    if (featureLevel >= 5) {
+      return Optional.empty();
     }
+    InstanceFilter filter = definition.getFilter();
+    // Version 0.4.0 drops a null field, and the alternative then selects every instance.
+    if (filter.getAlternativesList().contains(InstanceFilter.getDefaultInstance())) {
+      return Optional.of("An item of the filter's $or has no condition");
+    }
+    return Stream.concat(Stream.of(filter), filter.getAlternativesList().stream())
+        .flatMap(part ->
+            findRefusal(part, definition.hasResolveWithRetries(), containsProcessId).stream())
+        .findFirst();
   }
 
   /** With {@code hasIncidentItems}, only an incident's element is tested. */
-  private static void checkConditions(
-      InstanceFilter filter, boolean hasIncidentItems, Predicate<String> isProcessId) {
+  private static Optional<String> findRefusal(
+      InstanceFilter filter, boolean hasIncidentItems, Predicate<List<String>> containsProcessId) {
     List<FilterCondition> conditions =
         Stream.concat(filter.getConditionsList().stream(), filter.getVariablesList().stream())
             .toList();
@@ -35,21 +50,20 @@ public final class BatchFilterLevels {
                 .anyMatch(condition ->
                     condition.getField() == FilterCondition.Field.ELEMENT_ID
                         && condition.getOperator() == Operator.IN
-                        && condition.getValuesList().stream().noneMatch(isProcessId));
+                        && !containsProcessId.test(condition.getValuesList()));
     for (FilterCondition condition : conditions) {
       boolean allowsAbsence =
           conditions.stream()
               .noneMatch(other ->
                   other.getField() == condition.getField() && requiresValue(other.getOperator()));
       String alternative = findAlternative(condition, allowsAbsence, excludesProcess);
-      Checks.requireCondition(
-          alternative.isEmpty(),
-          "The filter's condition on %s needs feature level 5. Run 'tierflow upgrade finalize', or %s"
-              .formatted(condition.getField(), alternative));
+      if (!alternative.isEmpty()) {
+        return Optional.of(
+            "The filter's condition on %s needs feature level 5. Run 'tierflow upgrade finalize', or %s"
+                .formatted(condition.getField(), alternative));
+      }
     }
-    filter
-        .getAlternativesList()
-        .forEach(other -> checkConditions(other, hasIncidentItems, isProcessId));
+    return Optional.empty();
   }
 
   private static boolean requiresValue(Operator operator) {
