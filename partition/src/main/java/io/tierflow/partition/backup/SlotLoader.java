@@ -37,6 +37,10 @@ final class SlotLoader {
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("r"));
 
   private static final int DELAY_REPORT_LEVEL = 5;
+
+  /** A slow or repeated call delays no other within this distance. The budget bounds the bytes. */
+  private static final int MAX_READ_AHEAD_COUNT = 256;
+
   private static final SlotRange ALL_SLOTS = Slots.createRange(0, Slots.COUNT);
 
   private record UnappliedEntry(
@@ -219,7 +223,9 @@ final class SlotLoader {
         Download download = downloads.removeFirst();
         proposeEntry(requireNonNull(download.entry), download.position, download.reservation);
       }
-      if (downloads.size() >= ArchiveClient.MAX_CONCURRENT_RESTORE_CALL_COUNT
+      if (downloads.size() >= MAX_READ_AHEAD_COUNT
+          || downloads.stream().filter(download -> download.entry == null).count()
+              >= ArchiveClient.MAX_CONCURRENT_RESTORE_CALL_COUNT
           || state.environment.hasNearlyFullDisk(state.getPartitionId())) {
         return;
       }
