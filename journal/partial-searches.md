@@ -24,5 +24,5 @@ The console and the command line show the omissions, and repeat a refused search
 
 ## Limits
 
-- A filter that allows both running and ended items, or has the state only in `$or`, still gets 200 with a lower bound. So do the statistics of ended elements, without that flag.
+- A filter that allows both running and ended items, or has the state only in `$or`, still gets 200 with a lower bound. So do [the statistics of elements](bugs/statistics-hide-missing-elements.md).
 - After the level of a process is raised, a stock client's search of that process is refused until the older instances are deleted, unless it names a version or an instance.

@@ -188,7 +188,24 @@ public final class Searches {
         // Below this level, ended elements are not counted.
         index = coverage.describeCoverage(scopeFilter, Level.ELEMENTS, false);
       }
+      // Ended instances have only ended elements, so no count of such an answer would be exact.
+      if (!allowsPartialResults
+          && !new GapCoverage(session, Entity.PROCESS_INSTANCE, filter).allowsOpenItems()) {
+        Coverage.requireLevel(index, Level.ELEMENTS);
+      }
+      boolean isAffectedByGap =
+          scopeColumn == Column.INSTANCE_KEY
+              ? coverage.checkGaps(Entity.ELEMENT_INSTANCE, scopeFilter, allowsPartialResults)
+              : coverage.checkGaps(
+                  Entity.PROCESS_INSTANCE,
+                  new Filter(filter.conditions(), Level.ELEMENTS),
+                  allowsPartialResults);
       ObjectNode answer = JsonNodeFactory.instance.objectNode();
+      answer
+          .putObject("page")
+          .put(
+              "hasMoreTotalItems",
+              isAffectedByGap || !index.path("omittedProcessDefinitionIds").isEmpty());
       answer.set(
           "items",
           new Totals(planner)

@@ -468,7 +468,10 @@ public abstract class IndexContract {
 
   private void assertCountsEqualItems() throws SQLException {
     for (String state : List.of("null", "\"ACTIVE\"", "\"COMPLETED\"", "\"TERMINATED\"")) {
-      String request = "{\"filter\": {\"state\": " + state + ", \"startDate\": %s}}";
+      String request =
+          "{\"filter\": {\"state\": "
+              + state
+              + ", \"startDate\": %s}, \"allowPartialResults\": true}";
       byte[] fromTotals = request.formatted("null").getBytes(UTF_8);
       // This condition matches every instance, but no table of totals can answer it.
       byte[] fromRows = request.formatted("{\"$exists\": true}").getBytes(UTF_8);
@@ -497,7 +500,13 @@ public abstract class IndexContract {
   }
 
   private void assertCounts(ModelSearches expected, int definitionKey, ObjectNode filter) {
-    byte[] body = MAPPER.createObjectNode().set("filter", filter).toString().getBytes(UTF_8);
+    byte[] body =
+        MAPPER
+            .createObjectNode()
+            .put("allowPartialResults", true)
+            .set("filter", filter)
+            .toString()
+            .getBytes(UTF_8);
     assertThat(searches.countDefinitionElements(definitionKey, body).get("items"))
         .as("counts of %s", filter)
         .isEqualTo(expected.countByElement("processDefinitionKey", "" + definitionKey, filter));

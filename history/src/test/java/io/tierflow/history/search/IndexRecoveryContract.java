@@ -218,6 +218,36 @@ public abstract class IndexRecoveryContract extends IndexContract {
         .isEqualTo(endedCount);
   }
 
+  @Test
+  void refusesOrMarksTheCountsOfEndedElementsAfterAGap() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.ELEMENTS);
+    cluster.runCheckpoints(8);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+    Searches counts = new Searches(database, Duration.ofMinutes(1));
+    byte[] ended = "{\"filter\":{\"state\":\"COMPLETED\"}}".getBytes(UTF_8);
+    String flagPath = "/page/hasMoreTotalItems";
+    assertThat(counts.countDefinitionElements(1, ended).at(flagPath).asText()).isEqualTo("false");
+
+    cluster.runCheckpoints(8);
+    cluster.expireEvents();
+    cluster.takeSnapshots();
+    cluster.runCheckpoints(4);
+    copyEvents(cluster, NO_LIMITS, new Random(1));
+
+    assertThatThrownBy(() -> counts.countDefinitionElements(1, ended))
+        .hasMessageContaining("missed events");
+    assertThat(counts.countDefinitionElements(1, new byte[0]).at(flagPath).asBoolean()).isTrue();
+    assertThat(listItems(Entity.PROCESS_INSTANCE))
+        .allSatisfy(instance ->
+            assertThat(
+                    counts
+                        .countInstanceElements(instance.get("processInstanceKey").asLong())
+                        .at(flagPath))
+                .isEqualTo(instance.get("isHistoryCut")))
+        .map(instance -> instance.get("isHistoryCut").asBoolean())
+        .contains(true, false);
+  }
+
   /** After a rollback, version 0.4.0 subtracts each ended element from its definition's totals. */
   @Test
   void totalsOfADefinitionIncludeTheBodiesOfLoops() throws Exception {

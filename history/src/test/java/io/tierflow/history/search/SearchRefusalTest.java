@@ -175,6 +175,19 @@ class SearchRefusalTest {
   }
 
   @Test
+  void refusesOrMarksTheCountsOfEndedElementsBesideALowerLevel() {
+    byte[] ended = "{\"filter\":{\"state\":\"COMPLETED\"}}".getBytes(UTF_8);
+    for (IndexFixture index : List.of(lowest, mixed)) {
+      assertRefused(
+          () -> index.searches().countDefinitionElements(1, ended),
+          Reason.INVALID_REQUEST,
+          "allowPartialResults");
+      JsonNode answer = index.searches().countDefinitionElements(1, new byte[0]);
+      assertThat(answer.at("/page/hasMoreTotalItems").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
   void describesTheCoverageOfAnAnswer() {
     JsonNode index = lowest.searches().countDefinitionElements(1, new byte[0]).get("index");
     assertThat(index.toString().replace('"', '\''))
