@@ -149,8 +149,7 @@ record ResultMigration(
   }
 
   private boolean awaitsMappings() {
-    return element.getState() == ElementState.COMPLETING
-        && !sourceNode.getOutputMappings().isEmpty();
+    return Skips.awaitsMappings(element, sourceNode);
   }
 
   /** The source's declaration would keep a result of that name from propagating. */

@@ -3,6 +3,7 @@ package io.tierflow.engine.repair;
 import static io.tierflow.engine.repair.AtomicChange.createInvalidArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.CatchEvent;
@@ -15,12 +16,14 @@ import io.tierflow.bpmn.model.Listener;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.ParallelGateway;
 import io.tierflow.bpmn.model.ThrowEvent;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.FlowContext;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Compensations;
 import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
+import io.tierflow.engine.state.instance.LoopCollection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -109,6 +112,14 @@ final class Skips {
         || element.getState() == ElementState.LEAVING;
   }
 
+  /**
+   * Returns whether the result of {@code element} has yet to pass the output mappings of {@code
+   * node}.
+   */
+  static boolean awaitsMappings(Element element, FlowNode node) {
+    return element.getState() == ElementState.COMPLETING && !node.getOutputMappings().isEmpty();
+  }
+
   private boolean hasCertainSuccessor(Element element) {
     FlowNode node = element.getNode();
     return switch (node) {
@@ -150,14 +161,22 @@ final class Skips {
 
   private void completeItem(Element item) {
     Element body = item.getParent();
+    boolean hasSetVariables = hasResult(item) && !awaitsMappings(item, item.getNode());
+    // An earlier item may have met the completion condition.
+    if (!item.isLive() || (!hasSetVariables && readsOuterVariable(item))) {
+      return;
+    }
     try {
-      // An earlier item may have met the completion condition.
-      if (item.isLive() && (hasResult(item) || !readsOuterVariable(item))) {
-        execution.getBehavior(body.getNode()).onChildCompleted(execution, body, item);
-        completedItems.add(item);
-      }
+      execution.getBehavior(body.getNode()).onChildCompleted(execution, body, item);
+      completedItems.add(item);
     } catch (StepFailure missingResult) {
-      // The loop's expressions need the skipped work, so the item counts as terminated.
+      // The loop's expressions need the skipped work, so the item counts as terminated. Its output
+      // is collected before the completion condition is evaluated.
+      if (!hasSetVariables
+          && ((MultiInstanceBody) body.getNode()).getLoop().outputElement() != null) {
+        new LoopCollection(body, RecordKind.LOOP_OUTPUT)
+            .writeItem(item.getDetails().getLoopIndex(), JsonDocuments.encodeNull());
+      }
     }
   }
 }
