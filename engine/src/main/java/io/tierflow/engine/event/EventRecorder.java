@@ -186,6 +186,9 @@ public final class EventRecorder implements VariableListener {
       return;
     }
     if (element.isProcess()) {
+      if (instanceAction == Instance.Action.STARTED && !element.isRoot()) {
+        element.getParent().indexKey();
+      }
       pending.addEvent(
           element, Event.newBuilder().setInstance(Instance.newBuilder().setAction(instanceAction)));
       return;
@@ -195,6 +198,9 @@ public final class EventRecorder implements VariableListener {
       pending.addTokens(element, tokenDelta);
     }
     if (hasLevel(element, Level.ELEMENTS)) {
+      if (action == Action.ACTIVATED) {
+        element.indexKey();
+      }
       pending.addEvent(
           element,
           Event.newBuilder().setElement(EventDescriptions.describeElement(element, action)));

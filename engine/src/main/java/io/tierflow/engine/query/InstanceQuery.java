@@ -56,6 +56,9 @@ public final class InstanceQuery {
         Lifecycle.describeProcess(process).setVariables(joinLocalVariables(process));
     addIncident(builder, process);
     addChildren(builder, process);
+    if (!process.isRoot()) {
+      process.getParent().indexKey();
+    }
     InstanceView view =
         builder
             .setMayOmitElements(builder.getActiveElementsCount() == MAX_ELEMENT_COUNT)

@@ -177,6 +177,12 @@ final class UserTaskCommands {
             .setScopeKey(matches.getScopeKey(variable.name()));
       }
     }
+    for (Element scope = element; !scope.isProcess(); scope = scope.getParent()) {
+      long scopeKey = scope.getKey();
+      if (page.getItemsOrBuilderList().stream().anyMatch(item -> item.getScopeKey() == scopeKey)) {
+        scope.indexKey();
+      }
+    }
     return page.build();
   }
 
