@@ -1,7 +1,7 @@
 // Prints the total and the size of two pages of each search, through both REST clients of the SDK.
-// Arguments: the directory that has node_modules, the address of the server, and optionally further fields of each request, as JSON.
-const [directory, address, fieldsJson = '{}'] = process.argv.slice(2);
-const fields = JSON.parse(fieldsJson);
+// Arguments: the directory that has node_modules, the address of the server, and optionally further conditions by search name, as JSON.
+const [directory, address, conditionsJson = '{}'] = process.argv.slice(2);
+const conditionsByName = JSON.parse(conditionsJson);
 const { Camunda8 } = require(require.resolve('@camunda8/sdk', { paths: [directory] }));
 
 const camunda = new Camunda8({ ZEEBE_REST_ADDRESS: address, CAMUNDA_AUTH_STRATEGY: 'NONE', CAMUNDA_LOG_LEVEL: 'none' });
@@ -9,11 +9,12 @@ const camunda = new Camunda8({ ZEEBE_REST_ADDRESS: address, CAMUNDA_AUTH_STRATEG
 /**
  * @param {string} name
  * @param {(request: object) => Promise<{items: object[], page: {totalItems: number, endCursor: string}}>} search
- * @param {object} request
+ * @param {{filter: object, sort?: object[]}} request
  */
 async function printPages(name, search, request) {
-  const first = await search({ ...request, ...fields, page: { limit: 1 } });
-  const second = await search({ ...request, ...fields, page: { limit: 1000, after: first.page.endCursor } });
+  const filter = { ...request.filter, ...conditionsByName[name] };
+  const first = await search({ ...request, filter, page: { limit: 1 } });
+  const second = await search({ ...request, filter, page: { limit: 1000, after: first.page.endCursor } });
   console.log(name, first.page.totalItems, first.items.length + second.items.length);
 }
 

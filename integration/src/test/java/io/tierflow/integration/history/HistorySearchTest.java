@@ -364,9 +364,17 @@ class HistorySearchTest extends ClusterTest {
     assumeTrue(Files.exists(example.resolve("node_modules")), "Run npm ci in examples/shipment");
     setLevel("variables");
     deployShipment();
-    createInstance("{'id':'s1','weight':1}");
-    long key = createInstance("{'id':'s2','weight':2}");
-    waitUntil(() -> assertThat(searchItems("variables", key).body()).contains("weight"));
+    List<Long> keys =
+        List.of(createInstance("{'id':'s1','weight':1}"), createInstance("{'id':'s2','weight':2}"));
+    keys.forEach(key ->
+        waitUntil(() -> assertThat(searchItems("variables", key).body()).contains("weight")));
+    // Other tests' instances have lower levels, which would refuse these two searches.
+    String conditionsByName =
+        """
+        {"ELEMENT_INSTANCE": {"processDefinitionId": "%s"},
+         "VARIABLE": {"processInstanceKey": {"$in": ["%d", "%d"]}}}
+        """
+            .formatted(processId, keys.getFirst(), keys.getLast());
 
     try (ChildProcess script =
         ChildProcess.start(
@@ -377,10 +385,10 @@ class HistorySearchTest extends ClusterTest {
                 HOME.resolve("history/src/test/resources/searches.js").toString(),
                 example.toString(),
                 getRestAddress(0).toString(),
-                // The searches cover other tests' instances, which have lower levels.
-                "{\"allowPartialResults\": true}"))) {
-      assertThat(script.awaitSuccess().lines().filter(line -> line.startsWith("VARIABLE")))
-          .containsExactly("VARIABLE 2 2", "VARIABLE 2 2");
+                conditionsByName))) {
+      assertThat(script.awaitSuccess().lines().filter(line -> line.matches("(ELEMENT|VARIABLE).*")))
+          .containsExactly(
+              "ELEMENT_INSTANCE 2 2", "VARIABLE 2 2", "ELEMENT_INSTANCE 2 2", "VARIABLE 2 2");
     }
   }
 
