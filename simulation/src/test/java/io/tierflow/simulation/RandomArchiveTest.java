@@ -43,27 +43,34 @@ class RandomArchiveTest {
   @Test
   void passesSeeds() {
     new SeedRunner(seed ->
-        runSeed(seed, Workload.CaseType.values(), Commands.deployModels(Workload.PROCESS_IDS, "")))
+        runSeed(
+            seed,
+            Workload.CaseType.values(),
+            Commands.deployModels(Workload.PROCESS_IDS, ""),
+            256 << 10))
         .runSeeds(
             SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-4")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 
-  /** The seed modulo 4 selects the {@link Ending}. */
+  /**
+   * The seed modulo 4 selects the {@link Ending}.
+   *
+   * @param minLogBytes must hold a node's writes of one interval, or else no chain lasts
+   */
   static RandomSimulation.Summary runSeed(
-      long seed, CaseFactory[] caseTypes, ControlRequest deployment) {
-    return new Run(seed).runToEnd(List.of(caseTypes), deployment);
+      long seed, CaseFactory[] caseTypes, ControlRequest deployment, long minLogBytes) {
+    return new Run(seed, minLogBytes).runToEnd(List.of(caseTypes), deployment);
   }
 
-  /** The log's limit must hold the writes of one interval, or else no chain lasts. */
-  private static ClusterSettings createPrimarySettings(RandomGenerator random) {
+  private static ClusterSettings createPrimarySettings(RandomGenerator random, long minLogBytes) {
     ClusterSettings settings = ClusterSettings.createRandom(random);
     LogSettings log = settings.tuning().log();
     return settings.withCatchUpLimits(
         new LogSettings(
             log.segmentBytes(),
             log.retentionBytes(),
-            Math.max(log.maxBytes(), 256 << 10),
+            Math.max(log.maxBytes(), minLogBytes),
             log.blockBytes()),
         settings.tuning().raft().snapshotBytesPerSecond());
   }
@@ -77,7 +84,7 @@ class RandomArchiveTest {
     final Workload workload;
     final ArchiveScenario scenario;
 
-    Run(long seed) {
+    Run(long seed, long minLogBytes) {
       scheduler = new Scheduler(seed);
       random = scheduler.getRandom().split();
       ending = Ending.values()[Math.floorMod(seed, Ending.values().length)];
@@ -85,7 +92,7 @@ class RandomArchiveTest {
           RandomSimulation.selectFaultTypes(random, List.of(FaultType.RESIZE, FaultType.RESIZE));
       // Two clusters share the time, and a standby needs its primary's feature level.
       faultTypes.removeAll(List.of(FaultType.TIME_LEAP, FaultType.ROLLING_UPGRADE));
-      primary = new SimulatedCluster(scheduler, createPrimarySettings(random));
+      primary = new SimulatedCluster(scheduler, createPrimarySettings(random, minLogBytes));
       workload = new Workload(primary, RandomSimulation.areClocksCorrect(faultTypes));
       scenario = new ArchiveScenario(new BackupScenario(primary, workload));
     }

@@ -13,6 +13,11 @@ import org.junit.jupiter.api.Test;
  */
 @Tag("simulation")
 class RepairSimulationTest {
+  /**
+   * With the padding of its blocks, a node writes about 300 KB a second. An interval is up to 2 s.
+   */
+  private static final long MIN_LOG_BYTES = 1 << 20;
+
   @Test
   void passesSeeds() {
     runSeeds(
@@ -40,7 +45,7 @@ class RepairSimulationTest {
         "1",
         seed ->
             RandomArchiveTest.runSeed(
-                seed, RepairCaseType.values(), RepairCaseType.createDeployment()));
+                seed, RepairCaseType.values(), RepairCaseType.createDeployment(), MIN_LOG_BYTES));
   }
 
   private static void runSeeds(String defaultSeeds, LongFunction<RandomSimulation.Summary> run) {
