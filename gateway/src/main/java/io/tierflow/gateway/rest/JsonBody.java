@@ -281,7 +281,9 @@ final class JsonBody {
     }
     try (JsonParser parser = JsonDocuments.createParser(value)) {
       requireType(name, parser.nextToken() == JsonToken.START_ARRAY, "an array of strings");
-      while (parser.nextToken() == JsonToken.VALUE_STRING) {
+      // A filter's operand can be an integer, as a single one can.
+      while (parser.nextToken() == JsonToken.VALUE_STRING
+          || (isFilter && parser.currentToken() == JsonToken.VALUE_NUMBER_INT)) {
         items.add(checkWellFormed(name, parser.getText()));
         requireType(
             name,

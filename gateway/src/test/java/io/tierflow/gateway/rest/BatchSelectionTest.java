@@ -79,6 +79,12 @@ class BatchSelectionTest {
   }
 
   @Test
+  void listsTakeIntegers() {
+    assertThat(parseFilter("{'processDefinitionVersion':{'$in':[1,'2'],'$notIn':[3]}}"))
+        .isEqualTo(parseFilter("{'processDefinitionVersion':{'$in':['1','2'],'$notIn':['3']}}"));
+  }
+
+  @Test
   void elementStateRequiresAnActiveElement() {
     assertThat(parseFilter("{'$or':[{'elementInstanceState':'ACTIVE'}]}"))
         .isEqualTo(parseFilter("{'$or':[{'elementId':{'$exists':true}}]}"));
