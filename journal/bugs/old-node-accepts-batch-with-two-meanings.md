@@ -21,4 +21,4 @@ The same run now cancels none, and both batches continue after the finalization.
 **No fix is possible for the rest.** While the accepting node, the leader of slot 0 and an instance's leader all run 0.4.0, no code of this release sees the batch.
 A filter whose only field was null reaches the engine as the bytes of `{}`, which legitimately selects all.
 
-**Tests.** `BatchTest.levelFourRefusesTheCreationOfABatchWithTwoMeanings`, `uncheckedBatchIsSuspendedUntilItIsResumedAtLevelFive` and `partitionsDelayAnUncheckedBatchThatItsCoordinatorOrders`.
+**Tests.** `BatchUpgradeTest.levelFourRefusesTheCreationOfABatchWithTwoMeanings`, `uncheckedBatchIsSuspendedUntilItIsResumedAtLevelFive` and `partitionsDelayAnUncheckedBatchThatItsCoordinatorOrders`.

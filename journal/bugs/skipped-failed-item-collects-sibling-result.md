@@ -8,4 +8,4 @@
 
 **Fix.** The exemption needs a result that has passed its mappings, which is the rule that migrations use.
 
-**Test.** `ModificationTest.skippedItemWhoseMappingHasFailedReadsNoResultOfAnother`.
+**Test.** `SkippedItemTest.skippedItemWhoseMappingHasFailedReadsNoResultOfAnother`.

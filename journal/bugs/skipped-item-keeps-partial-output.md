@@ -8,4 +8,4 @@
 
 **Fix.** The skip resets the output. An item that has its result, and an incident of the condition, keeps the output of that result.
 
-**Test.** `ModificationTest.skippedItemWhoseCompletionConditionFailsHasNoOutput`.
+**Test.** `SkippedItemTest.skippedItemWhoseCompletionConditionFailsHasNoOutput`.

@@ -21,10 +21,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.protocol.Batches;
-import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.event.Event;
-import io.tierflow.protocol.schema.BatchAnswer;
-import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.BatchDefinition;
 import io.tierflow.protocol.schema.BatchItem;
 import io.tierflow.protocol.schema.BatchMode;
@@ -37,21 +34,16 @@ import io.tierflow.protocol.schema.InstanceFilter;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Modification;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.RequestId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class BatchTest extends EngineFixture {
-  private static final String TWO_TASKS = connectItems(START, createTask("a"), createTask("b"));
+class BatchTest extends BatchFixture {
   private static final String COUNTER =
       connectItems(START, createCatch("wait", createMessage("scan")), "wait")
           + createScript("add", "count", "=count + 1");
-
-  private final RepairClient repair = new RepairClient(client);
 
   @Test
   void idempotencyKeySurvivesTheUpgradeAndThenCoversTheFilter() {
@@ -71,54 +63,27 @@ class BatchTest extends EngineFixture {
     assertThat(createKeyedBatch(3, selectProcess("a"))).isNotIn(earlyKey, laterKey);
   }
 
-  /** A gateway of the previous release does not check the filter. */
+  /** An unknown operator, which a gateway refuses, stands for any defect of a matcher. */
   @Test
-  void levelFourRefusesTheCreationOfABatchWithTwoMeanings() {
-    cluster.featureLevel = 4;
-    repair.deployProcess(PROCESS, TWO_TASKS);
-    BatchDefinition.Builder emptyAlternative = selectProcess(PROCESS);
-    emptyAlternative.getFilterBuilder().addAlternativesBuilder();
-
-    for (BatchDefinition.Builder definition :
-        List.of(
-            selectOtherBusinessIds(),
-            select(createCondition(Field.ELEMENT_ID, Operator.IN, "a", PROCESS)),
-            emptyAlternative)) {
-      Request.Builder request = client.startRequest(Batches.HOME_SLOT);
-      request.getChangeBatchBuilder().getCreateBuilder().setDefinition(definition.setCancel(true));
-      assertThat(client.sendRequest(request).getStatus()).isEqualTo(FAILED_PRECONDITION);
-    }
-    assertSelected(select(createCondition(Field.ELEMENT_ID, Operator.IN, "a")));
-  }
-
-  @Test
-  void uncheckedBatchIsSuspendedUntilItIsResumedAtLevelFive() {
+  void batchWhoseMatcherFailsStopsNoPartitionAndCanBeCancelled() {
     long instanceKey = deployAndStart("{}", TWO_TASKS);
-    long batchKey = createUncheckedBatch();
+    List<RuntimeException> failures = new ArrayList<>();
+    cluster.taskFailureListener = failures::add;
+    long batchKey =
+        createBatch(
+            select(FilterCondition.newBuilder().setField(Field.BUSINESS_ID).setOperatorValue(99))
+                .setCancel(true));
+    cluster.runFor(3_000);
 
-    cluster.restartPartition(0);
-    cluster.waitUntil(() -> getBatch(batchKey).getState() != BatchView.State.ACTIVE);
+    client.sendAndExpectOk(createModeRequest(batchKey, BatchMode.CANCEL));
 
-    assertOutcome(getBatch(batchKey), BatchView.State.SUSPENDED, 0, 0);
-    assertThat(client.sendRequest(createModeRequest(batchKey, BatchMode.RUN)).getStatus())
-        .isEqualTo(FAILED_PRECONDITION);
+    assertOutcome(waitForEnd(batchKey), BatchView.State.CANCELED, 0, 0);
+    assertThat(failures)
+        .as("a node survives only a failure that precedes the commit")
+        .isNotEmpty()
+        .flatMap(failure -> List.of(failure.getStackTrace()))
+        .noneMatch(frame -> frame.getMethodName().equals("commitTransaction"));
     assertThat(client.isRunning(instanceKey)).isTrue();
-    cluster.featureLevel = 5;
-    client.sendAndExpectOk(createModeRequest(batchKey, BatchMode.RUN));
-    assertOutcome(waitForEnd(batchKey), BatchView.State.COMPLETED, 1, 0);
-  }
-
-  @Test
-  void partitionsDelayAnUncheckedBatchThatItsCoordinatorOrders() {
-    long instanceKey = deployAndStart("{}", TWO_TASKS);
-    long batchKey = createUncheckedBatch();
-
-    cluster.runFor(15_000);
-
-    assertOutcome(getBatch(batchKey), BatchView.State.ACTIVE, 0, 0);
-    assertThat(client.isRunning(instanceKey)).isTrue();
-    cluster.featureLevel = 5;
-    assertOutcome(waitForEnd(batchKey), BatchView.State.COMPLETED, 1, 0);
   }
 
   @Test
@@ -549,113 +514,5 @@ class BatchTest extends EngineFixture {
         .mapToObj(
             index -> client.createInstance(PROCESS, "key-" + index % placementKeyCount, variables))
         .toList();
-  }
-
-  private static FilterCondition.Builder createCondition(
-      Field field, Operator operator, String... values) {
-    return FilterCondition.newBuilder()
-        .setField(field)
-        .setOperator(operator)
-        .addAllValues(List.of(values));
-  }
-
-  private static BatchDefinition.Builder select(FilterCondition.Builder... conditions) {
-    BatchDefinition.Builder definition = BatchDefinition.newBuilder();
-    Arrays.stream(conditions).forEach(definition.getFilterBuilder()::addConditions);
-    return definition;
-  }
-
-  private static BatchDefinition.Builder selectProcess(String processId) {
-    return select(createCondition(Field.PROCESS_ID, Operator.IN, processId));
-  }
-
-  /** In the previous release, this omits the instances without a business id. */
-  private static BatchDefinition.Builder selectOtherBusinessIds() {
-    return select(createCondition(Field.BUSINESS_ID, Operator.NOT_IN, "a"));
-  }
-
-  /** Ends at feature level 4, with a coordinator that orders the batch as an old one would. */
-  private long createUncheckedBatch() {
-    cluster.featureLevel = 5;
-    cluster.lossProbability = 1;
-    long batchKey = createBatch(selectOtherBusinessIds().setCancel(true));
-    cluster.runFor(500);
-    cluster.featureLevel = 4;
-    cluster.lossProbability = 0;
-    return batchKey;
-  }
-
-  private void assertSelected(BatchDefinition.Builder definition, Long... expectedKeys) {
-    long batchKey =
-        waitForEnd(createBatch(definition.setCancel(true).setIsDryRun(true))).getBatchKey();
-    assertThat(listItems(BatchQuery.Items.newBuilder().setBatchKey(batchKey)))
-        .map(BatchItem::getKey)
-        .containsExactlyInAnyOrder(expectedKeys);
-  }
-
-  private static void assertOutcome(
-      BatchView batch, BatchView.State state, long completedCount, long failedCount) {
-    assertThat(batch)
-        .extracting(BatchView::getState, BatchView::getCompletedCount, BatchView::getFailedCount)
-        .containsExactly(state, completedCount, failedCount);
-  }
-
-  private long createKeyedBatch(long id, BatchDefinition.Builder definition) {
-    return createBatch(
-        client
-            .startRequest(Batches.HOME_SLOT)
-            .setRequestId(RequestId.newBuilder().setHigh(id).setClientSupplied(true)),
-        definition.setResolveWithRetries(1));
-  }
-
-  private long createBatch(BatchDefinition.Builder definition) {
-    return createBatch(client.startRequest(Batches.HOME_SLOT), definition);
-  }
-
-  private long createBatch(Request.Builder request, BatchDefinition.Builder definition) {
-    BatchChange.Creation.Builder creation =
-        request.getChangeBatchBuilder().getCreateBuilder().setDefinition(definition);
-    IntStream.of(0, MemoryCluster.HALF)
-        .forEach(slot ->
-            creation.addBounds(
-                sendQuery(slot, BatchQuery.newBuilder().setGetKeyBound(true)).getKeyBound()));
-    return client.sendAndExpectOk(request).getBatchAnswer().getBatches(0).getBatchKey();
-  }
-
-  private Request.Builder createModeRequest(long batchKey, BatchMode mode) {
-    return client
-        .startRequest(Batches.HOME_SLOT)
-        .setChangeBatch(BatchChange.newBuilder().setBatchKey(batchKey).setSetMode(mode));
-  }
-
-  private BatchView getBatch(long batchKey) {
-    return sendQuery(Batches.HOME_SLOT, BatchQuery.newBuilder().setGetBatch(batchKey))
-        .getBatches(0);
-  }
-
-  private BatchView waitForEnd(long batchKey) {
-    cluster.waitUntil(() -> Batches.hasEnded(getBatch(batchKey)));
-    return getBatch(batchKey);
-  }
-
-  private List<BatchItem> listItems(BatchQuery.Items.Builder query) {
-    List<BatchItem> items = new ArrayList<>();
-    BatchAnswer page =
-        BatchAnswer.newBuilder().setLastPosition(BatchItem.getDefaultInstance()).build();
-    while (page.hasLastPosition()) {
-      page =
-          sendQuery(
-              Keys.getSlot(page.getLastPosition().getKey()),
-              BatchQuery.newBuilder()
-                  .setListItems(query.setLimit(7).setAfter(page.getLastPosition())));
-      items.addAll(page.getItemsList());
-    }
-    return items;
-  }
-
-  private BatchAnswer sendQuery(int slot, BatchQuery.Builder query) {
-    return client
-        .sendAndExpectOk(client.startRequest(slot).clearRequestId().setQueryBatch(query))
-        .getBatchAnswer();
   }
 }

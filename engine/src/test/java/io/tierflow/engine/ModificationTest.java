@@ -34,7 +34,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ModificationTest extends EngineFixture {
   private static final String SEQUENCE =
@@ -441,55 +440,6 @@ class ModificationTest extends EngineFixture {
     client.completeJob(jobs.get(2), "{'cost':9}");
 
     assertThat(client.getVariables(key)).containsEntry("costs", "[[1,7],null,[3,9]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void skippedItemWhoseMappingHasFailedReadsNoResultOfAnother(boolean isSequential) {
-    String mapping = Models.createMappings("output cost=assert(offer, offer != null)");
-    long key =
-        deployAndStart(
-            "{'items':[1,2]}",
-            connectItems(
-                START,
-                createNode(
-                    "serviceTask",
-                    "x",
-                    createExtensions(Models.createJobType("x"), mapping),
-                    createLoop(
-                        isSequential,
-                        "outputCollection='costs' outputElement='=[item, cost]'",
-                        "")),
-                createTask("after")));
-    List<LeasedJob> jobs = new ArrayList<>(client.activateJobs("x"));
-    client.completeJob(jobs.getFirst(), "{'offer':7}");
-    jobs.addAll(client.activateJobs("x"));
-    client.completeJob(jobs.get(1), "{}");
-
-    long itemKey = client.getIncident(key).getElementInstanceKey();
-    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectKey(itemKey)));
-
-    assertThat(client.getVariables(key)).containsEntry("costs", "[[1,7],null]");
-  }
-
-  @Test
-  void skippedItemWhoseCompletionConditionFailsHasNoOutput() {
-    String loop =
-        createLoop(false, "outputCollection='costs' outputElement='=[item, cost]'", "=cost > 9");
-    long key =
-        deployAndStart(
-            "{'items':[1,2]}",
-            connectItems(
-                START,
-                createNode("serviceTask", "x", createExtensions(Models.createJobType("x")), loop),
-                createTask("after")));
-    List<LeasedJob> jobs = client.activateJobs("x");
-
-    repair.modifyInstance(
-        key, Modification.newBuilder().addSkips(selectKey(jobs.get(0).getElementInstanceKey())));
-    client.completeJob(jobs.get(1), "{'cost':7}");
-
-    assertThat(client.getVariables(key)).containsEntry("costs", "[null,[2,7]]");
   }
 
   @ParameterizedTest

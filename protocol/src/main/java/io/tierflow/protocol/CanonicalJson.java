@@ -24,7 +24,7 @@ public final class CanonicalJson {
 
   private CanonicalJson() {}
 
-  /** {@code json} may be truncated. */
+  /** {@code json} may be truncated or invalid, as the operand of a filter can be. */
   public static String respellText(String json) {
     CanonicalJson scanner = new CanonicalJson();
     return TOKEN
@@ -37,9 +37,9 @@ public final class CanonicalJson {
     isInString ^= token.equals("\"");
     return switch (token.length()) {
       case 1 -> isInString || token.equals("\"") ? token : "";
-      case 2 -> token.equals("\\/") ? "/" : token;
       case 6 -> spellCharacter(parseEscape(token, 0));
-      default -> "" + parseEscape(token, 0) + parseEscape(token, 6);
+      case 12 -> "" + parseEscape(token, 0) + parseEscape(token, 6);
+      default -> token.equals("\\/") ? "/" : token;
     };
   }
 

@@ -58,6 +58,11 @@ public final class BatchWorker {
     boolean isRefused =
         message.getOrder().hasCreation()
             && StoredBatch.findRefusal(transaction, message.getOrder().getCreation()).isPresent();
+    // A failure within the transaction fails only this order. One after it would stop the node.
+    BatchOperation operation =
+        message.getOrder().hasCreation()
+            ? SharedOperations.getOperation(message.getBatchKey(), message.getOrder().getCreation())
+            : null;
     transaction.runAfterSuccess(() -> {
       Session session =
           sessionsByBatchKey.computeIfAbsent(message.getBatchKey(), _ -> new Session());
@@ -65,7 +70,7 @@ public final class BatchWorker {
       boolean isCurrent = session.token != 0 && session.token == message.getToken();
       BatchMessage.Report.Builder report =
           isCurrent
-              ? obeyOrder(session, message, level, isRefused)
+              ? obeyOrder(session, message, operation, level, isRefused)
               : BatchMessage.Report.newBuilder();
       if (isCurrent || session.token == 0) {
         session.token = newToken;
@@ -105,12 +110,16 @@ public final class BatchWorker {
   }
 
   private BatchMessage.Report.Builder obeyOrder(
-      Session session, BatchMessage message, int level, boolean isRefused) {
+      Session session,
+      BatchMessage message,
+      @Nullable BatchOperation operation,
+      int level,
+      boolean isRefused) {
     BatchMessage.Order order = message.getOrder();
     if (order.getMode() != BatchMode.RUN) {
       session.operation = null;
-    } else if (order.hasCreation() && session.operation == null) {
-      session.operation = SharedOperations.getOperation(message.getBatchKey(), order.getCreation());
+    } else if (operation != null && session.operation == null) {
+      session.operation = operation;
       session.refusedLevel = isRefused ? level : 0;
     }
     if (session.pass != null && session.pass.getMode() != order.getMode()) {

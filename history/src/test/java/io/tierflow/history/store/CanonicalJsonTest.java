@@ -63,4 +63,11 @@ class CanonicalJsonTest {
           .isEqualTo(spellingByValue.computeIfAbsent(value, _ -> spelling));
     }
   }
+
+  @Test
+  void invalidEscapesOfAnOperandStayUnchanged() {
+    for (String text : List.of("*\\😀*", "\"\\😀\"", "\\k", "\\u12", "\\")) {
+      assertThat(CanonicalJson.respellText(text)).isEqualTo(text);
+    }
+  }
 }
