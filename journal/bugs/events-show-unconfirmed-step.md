@@ -13,5 +13,6 @@
 | The same, with the purge watermark as that bound | Not built. It lags by about 10 s, and a long timer step or a signal holds it for minutes, so `completeUntil` would too |
 | Mark the pages, and let each consumer wait | Not built. Changes the public stream, and every consumer needs a buffer |
 | Hold any amount, in records of their own | Not built. The release of a multi-instance's events would itself take many transactions, during which the instance must stay unsettled |
+| Store nothing, and let a leader withhold its pages from the first unsettled step on | Not built. A reader's position is one sequence per partition, so one blocked instance would stop the events of all others, and any partition's outage every export. After a failover, the leader would have to find the first such page again |
 
 **Test.** `ListedRecordTest.recordsNoEventOfAStepUntilItHasTakenEffect` is expected to fail.

@@ -23,6 +23,7 @@ import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.ListenerJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response.Status;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -256,6 +257,24 @@ class ExecutionListenerTest extends EngineFixture {
     }
 
     assertThat(client.awaitResult(key)).containsEntry("results", "[10,20,30]");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the variables of the process")
+  void endListenerOfAParallelItemCorrectsItsMergedResult() {
+    String loop = createLoop(false, "outputCollection='quotes' outputElement='=[price]'", "");
+    String extensions =
+        createExtensions(Models.createJobType("quote"), createExecutionListeners("end check"));
+    String task = createNode("serviceTask", "quote", extensions, loop);
+    long key = deployAndStart("{'items':[1]}", connectItems(START, task, createTask("book")));
+
+    client.completeJob("quote", "{'price':1}");
+    client.completeJob("check", "{'price':2}");
+
+    assertThat(client.getVariables(key))
+        .containsEntry("quotes", "[[2]]")
+        .as("the variables of the process")
+        .containsEntry("price", "2");
   }
 
   @Test
