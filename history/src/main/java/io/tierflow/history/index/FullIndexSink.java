@@ -2,12 +2,10 @@ package io.tierflow.history.index;
 
 import static io.tierflow.history.store.Column.INSTANCE_KEY;
 import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
-import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 import static io.tierflow.history.store.Column.USED_BYTES;
 import static io.tierflow.history.store.Column.WRITER_EPOCH;
 
 import io.tierflow.history.store.Database;
-import io.tierflow.history.store.Row;
 import io.tierflow.history.store.RowCache;
 import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
@@ -158,11 +156,7 @@ public final class FullIndexSink implements EventSink {
     if (ends.isEmpty()) {
       return;
     }
-    long endMillis = ends.stream().mapToLong(Event::getTimeMillis).max().orElseThrow();
-    Row status = tables.getStatus();
-    if (!(status.getValue(TRUNCATION_TIME) instanceof Long time) || time < endMillis) {
-      status.setNumber(TRUNCATION_TIME, endMillis);
-    }
+    tables.raiseTruncationTime(ends.stream().mapToLong(Event::getTimeMillis).max().orElseThrow());
     for (List<Long> keys : RowCache.splitKeys(ends.stream().map(Event::getInstanceKey).toList())) {
       tables.deleteRows(
           Table.INSTANCE,

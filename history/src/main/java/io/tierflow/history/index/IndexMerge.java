@@ -8,6 +8,7 @@ import static io.tierflow.history.store.Column.GAP_END_TIME;
 import static io.tierflow.history.store.Column.INCIDENT_COUNT;
 import static io.tierflow.history.store.Column.IS_RESYNCHRONIZING;
 import static io.tierflow.history.store.Column.ROOT_INSTANCE_KEY;
+import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Row;
@@ -96,7 +97,7 @@ public final class IndexMerge {
     }
   }
 
-  /** The target's gaps before the source's cursor are filled, but for the source's own. */
+  /** The target's gaps before the source's cursor are filled, but for what the source lacks. */
   private void fillGaps(Session input, Session output) throws SQLException {
     if (!output.hasTable(Table.GAP)) {
       return;
@@ -118,6 +119,9 @@ public final class IndexMerge {
     filledGaps.forEach(gap -> gap.setNumber(GAP_END_TIME, 0));
     for (Row gap : sourceGaps) {
       rows.getOrCreateRow(Table.GAP, gap.getId()).copyValues(gap);
+    }
+    if (status.getValue(TRUNCATION_TIME) instanceof Long truncationMillis) {
+      tables.raiseTruncationTime(truncationMillis);
     }
     tables.flushChanges();
   }

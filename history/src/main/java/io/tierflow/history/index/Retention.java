@@ -5,7 +5,6 @@ import static io.tierflow.history.store.Column.IS_FULL;
 import static io.tierflow.history.store.Column.RESOLVED_TIME;
 import static io.tierflow.history.store.Column.TIME_AFTER_STEP;
 import static io.tierflow.history.store.Column.TIME_BEFORE_STEP;
-import static io.tierflow.history.store.Column.TRUNCATION_TIME;
 import static io.tierflow.history.store.Column.USED_BYTES;
 
 import io.tierflow.history.store.Row;
@@ -101,9 +100,7 @@ final class Retention {
     if (horizon == NO_TIME) {
       return false;
     }
-    if (!(status.getValue(TRUNCATION_TIME) instanceof Long time) || time < horizon) {
-      status.setNumber(TRUNCATION_TIME, horizon);
-    }
+    tables.raiseTruncationTime(horizon);
     for (Table table : candidates.reversed()) {
       tables.deleteRows(table, Sql.createSql(END_TIME + " <= ?", horizon), END_TIME);
     }

@@ -72,6 +72,14 @@ final class Tables {
     return rows.getOrCreateRow(Table.STATUS, createId(Schema.VERSION));
   }
 
+  /** Notes that the index can lack what has ended until {@code timeMillis}. */
+  void raiseTruncationTime(long timeMillis) throws SQLException {
+    Row status = getStatus();
+    if (!(status.getValue(Column.TRUNCATION_TIME) instanceof Long time) || time < timeMillis) {
+      status.setNumber(Column.TRUNCATION_TIME, timeMillis);
+    }
+  }
+
   @Nullable Row findInstance(long instanceKey) throws SQLException {
     return rows.findRow(Table.INSTANCE, createId(instanceKey));
   }

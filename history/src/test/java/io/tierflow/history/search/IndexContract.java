@@ -486,7 +486,7 @@ public abstract class IndexContract {
     }
   }
 
-  private long measureBytes() throws SQLException {
+  long measureBytes() throws SQLException {
     long byteCount = 0;
     try (Session session = new Session(database.openReader(TIMEOUT))) {
       for (Table table : Stream.of(Table.values()).filter(Table::countsBytes).toList()) {

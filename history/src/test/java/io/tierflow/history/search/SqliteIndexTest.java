@@ -169,19 +169,26 @@ class SqliteIndexTest extends IndexRecoveryContract {
     }
   }
 
-  @Test
-  void mergeFillsAGapThatTheSourceHasRead() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeFillsAGapThatTheSourceHasRead(boolean isSourceTruncated) throws Exception {
     Database target = database;
     Database source = new SqliteDatabase(directory.resolve("source.db"));
     FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
     cluster.runCheckpoints(8);
     database = source;
     copyEvents(cluster, NO_LIMITS, new Random(1));
+    if (isSourceTruncated) {
+      RetentionLimits limits = new RetentionLimits(NO_LIMITS.duration(), measureBytes());
+      cluster.runCheckpoints(4);
+      copyEvents(cluster, limits, new Random(1));
+    }
     cluster.expireEvents();
     cluster.takeSnapshots();
     cluster.runCheckpoints(2);
     copyEvents(cluster, NO_LIMITS, new Random(1));
-    JsonNode expectedPage = searchInstances("'state':'COMPLETED'", false).get("page");
+    JsonNode expected = searchInstances("'state':'COMPLETED'", false);
+    assertThat(expected.at("/index/truncatedUntil").isTextual()).isEqualTo(isSourceTruncated);
     database = target;
     copyEvents(cluster, NO_LIMITS, new Random(1));
     assertThatThrownBy(() -> searchInstances("'state':'COMPLETED'", false))
@@ -189,7 +196,9 @@ class SqliteIndexTest extends IndexRecoveryContract {
 
     IndexMerge.mergeHistory(source, target, Long.MAX_VALUE);
 
-    assertThat(searchInstances("'state':'COMPLETED'", false).get("page")).isEqualTo(expectedPage);
+    JsonNode merged = searchInstances("'state':'COMPLETED'", false);
+    assertThat(merged.get("page")).isEqualTo(expected.get("page"));
+    assertThat(merged.at("/index/truncatedUntil")).isEqualTo(expected.at("/index/truncatedUntil"));
   }
 
   /** The second index began after the first had stopped, and either can be the one that goes on. */

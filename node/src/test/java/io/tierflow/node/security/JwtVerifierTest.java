@@ -23,6 +23,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.grpc.Status;
 import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.ExpiringToken;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -159,6 +160,17 @@ class JwtVerifierTest {
 
     waitUntil(() -> providerKeys.getSnapshot().keys().getKeyByKeyId("second") != null);
     assertThat(getStatus(token)).isEqualTo(Status.Code.OK);
+  }
+
+  @Test
+  @ExpectedFailure(message = "status of a token with the replaced key")
+  void keyThatIsReplacedUnderItsIdIsFetched() throws Exception {
+    ECKey newKey = generateKey("first");
+    publishedKeys = new JWKSet(newKey);
+
+    assertThat(waitForDecision(signToken(newKey, createClaims())))
+        .as("status of a token with the replaced key")
+        .isEqualTo(Status.Code.OK);
   }
 
   @Test
