@@ -6,7 +6,7 @@ After a gap, or beside instances of a lower level, a search got 200 with too few
 
 ## Options
 
-Only the last was built.
+Only the last was built at first.
 
 | Option | Outcome |
 | --- | --- |
@@ -21,6 +21,12 @@ A gap of 0.4.0 has only a checkpoint, so the next end of an instance dates it. D
 The filter's own SQL decides whether it can match in a gap. It runs on each ended state, and on the gap's ends and the neighbors of its operands. A second interpreter of filters could disagree with the first.
 
 The console and the command line show the omissions, and repeat a refused search with `allowPartialResults`. They do not send it at once, because an index of 0.4.0 refuses the field.
+
+## A second attempt to refuse
+
+The first option was then built. It fails 18 cases of the index's tests. In 16, a search for an active element gets 400 after a gap or a restore, because the check does not infer a running instance from it.
+That could be repaired, but not the refusal of a search by business id or process alone. A stock client cannot send `allowPartialResults`, so it would have to add a state or a time to each filter: for 7 days after every promotion, and for good in a PostgreSQL
+whose export began on a running cluster. That is worse than a total that is marked as a lower bound, so it was undone.
 
 ## Limits
 

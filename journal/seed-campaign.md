@@ -167,3 +167,15 @@ Of the 178 rule removals, two were not detected at that commit, because their se
 
 At `3b959e53f`, after the fixes that followed, `RandomSimulationTest` passed seeds 20,001 to 22,000. Of seeds 301 to 348 of the other classes, three failed, again all in `RepairSimulationTest`.
 311 and 323 exceeded the restore's 200 s, with the message of seed 215, and were not run with a longer timeout. In 333 a planned switch was refused for a gap of the archive, as documented.
+
+### The six seeds of `RepairSimulationTest`
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 215, 311, 323 | [A slow call stopped the restore's other downloads](bugs/restore-waits-behind-a-slow-call.md) | Fixed in the system |
+| 258, 333 | The test requires a log that holds the writes of one interval, of up to 2 s, and guaranteed 256 KiB. In seed 258 a node applied about 130 KB in 470 entries a second, before the padding to blocks of 512 bytes. The documented gap followed every 3 s | The test was wrong. This workload now gets at least 1 MiB, with the same checks and timeouts. The six seeds still have three gaps |
+| 242 | See below | Passes since unrelated changes, and the cause remains |
+
+I first extended the timeout for 242 by the time that the moving slot's records need at the move's 5,000 bytes/s, and tried that at `2664b9ff0`. The slot had only 16 s of records, so the seed still failed.
+By the code, the rest is the slot's writes during the copy, which a move replays at the same rate, up to 8 MiB. That is under a second at the default rate, and up to 28 minutes at this one.
+The test cannot see that backlog, so it is unchanged, and another seed can fail in the same way.
