@@ -178,6 +178,21 @@ class FiniteDiskTest {
     assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
   }
 
+  /** The refusal does not depend on whether the results would fill the disk. */
+  @Test
+  @ExpectedFailure(message = "outcome of a result that fits")
+  void largeResultThatFitsAnExhaustedDiskIsAccepted() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long jobKey = createJob(scenario);
+    SimulatedStateStorage state = scenario.getFollowers(1).getFirst().getDisk().getState();
+    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 4);
+    announceDisks(scenario);
+
+    assertThat(completeJob(scenario, jobKey, 2_000))
+        .as("outcome of a result that fits")
+        .isEqualTo(Outcome.OK);
+  }
+
   /** Returns the keys of the jobs whose completion was refused. */
   private static List<Long> completeJobsOnFullDisks(Scenario scenario, List<Machine> machines) {
     List<Long> jobKeys = Stream.generate(() -> createJob(scenario)).limit(JOB_COUNT).toList();

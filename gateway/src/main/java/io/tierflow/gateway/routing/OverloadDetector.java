@@ -184,7 +184,8 @@ final class OverloadDetector {
     backlogSeconds += seconds - addedStallSeconds;
     boolean isGraceOver =
         (newDemandWindowCount >= MIN_WINDOW_COUNT
-                && newDemandExcessCount > peakRate * MAX_DELAY_SECONDS)
+                && newDemandExcessCount
+                    > Math.max(peakRate * MAX_DELAY_SECONDS, MIN_SLOWDOWN_GROWTH_COUNT))
             || (backlogWindowCount >= MIN_WINDOW_COUNT
                 && backlogSeconds >= maxSlowdownSeconds
                 && excessCount - firstExcessCount > MIN_SLOWDOWN_GROWTH_COUNT);

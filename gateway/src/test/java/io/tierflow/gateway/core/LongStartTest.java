@@ -139,6 +139,36 @@ class LongStartTest extends OfferedLoadTestBase {
     assertThat(startCounts).containsOnlyKeys(Outcome.OK);
   }
 
+  /** The importer's first transactions delay the cheap calls, so a few more are in flight. */
+  @Test
+  void beginningOfAnImportIsNoSurge() {
+    fixture.cluster.responder =
+        request ->
+            FakeCluster.createResponse(Response.Status.HELD)
+                .setIsRunningSteps(request.getSlot() != CHEAP_SLOT);
+    fixture.cluster.holdListener =
+        (request, answer) ->
+            fixture.scheduler.schedule(
+                request.getSlot() == CHEAP_SLOT ? 600_000_000L : 2_000_000_000L, answer);
+    Request.Builder creation = Request.newBuilder();
+    creation.getCreateInstanceBuilder().setProcessId("long");
+    for (int slot = 1; slot <= 50; slot++) {
+      repeatCall(creation.setSlot(slot).build());
+    }
+
+    for (int count = 0; count < 200; count++) {
+      core.submitRequest(
+          creation.setSlot(CHEAP_SLOT).build(),
+          10_000,
+          null,
+          result -> counts.merge(result.outcome(), 1, Integer::sum));
+      fixture.runMillis(50);
+    }
+
+    assertThat(counts).as("outcomes of the cheap creations").containsOnlyKeys(Outcome.OK);
+    assertThat(startCounts).containsOnlyKeys(Outcome.OK);
+  }
+
   private void repeatCall(Request request) {
     core.submitRequest(
         request,
