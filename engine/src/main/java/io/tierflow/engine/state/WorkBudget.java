@@ -50,6 +50,7 @@ public final class WorkBudget {
   private boolean isTrial;
   private boolean hasStepped;
   private boolean isClosed;
+  private boolean hasReservedDelivery;
   private int stepCount;
 
   /** The work of reads and writes, without the size of what was read. */
@@ -222,6 +223,28 @@ public final class WorkBudget {
         && (hasStepped
             ? getSpentWork() < limit / 2
             : chargedWork / UNITS_PER_STEP < Math.max(limit, DEFAULT_LIMIT) / 2);
+  }
+
+  /** Lets one delivery start after any reads, which each further transaction would repeat. */
+  public void reserveDelivery() {
+    hasReservedDelivery = true;
+  }
+
+  /** Like {@link #allowsDelivery}, for a message that has been found. */
+  public boolean tryBeginDelivery() {
+    boolean isAllowed = allowsDelivery() || (hasReservedDelivery && !isClosed && !hasStepped);
+    hasReservedDelivery = false;
+    return isAllowed;
+  }
+
+  /**
+   * Runs reads that each transaction of a matching repeats. The budget bounds their searches, but
+   * afterwards they do not count against the deliveries before the first step.
+   */
+  public void runRepeatedReads(Runnable reads) {
+    long earlierWork = chargedWork;
+    reads.run();
+    chargedWork = earlierWork;
   }
 
   public boolean allowsStep() {

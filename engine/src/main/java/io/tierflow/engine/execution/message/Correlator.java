@@ -322,6 +322,7 @@ public final class Correlator {
 
   public void continueMatching(Channel channel) {
     channel.editAttributes().setMatchScheduled(false);
+    execution.getState().getBudget().reserveDelivery();
     for (SubscriberGroup group : channel.getGroups().takeUnmatched()) {
       requestMatch(channel, group, 0);
       if (group.hasUndrainedKeys()) {

@@ -208,7 +208,7 @@ final class Deliveries {
       execution.getSiblingBacklogs().yieldToOldest(channel, group, subscriber);
       return Outcome.WAITING;
     }
-    if (message == null || !execution.getState().getBudget().allowsDelivery()) {
+    if (message == null || !execution.getState().getBudget().tryBeginDelivery()) {
       return Outcome.OUT_OF_BUDGET;
     }
     return isLocal(subscriber.getKey())

@@ -5,6 +5,7 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.schema.BacklogHead;
 import io.tierflow.engine.schema.BacklogHeads;
+import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.Mailbox;
@@ -232,10 +233,14 @@ public final class SiblingBacklogs {
       execution.getTransaction().prefetchKey(createKey(new HeadsId(mailbox, group.getProcessId())));
     }
     Heads loaded = heads == null ? loadHeads(createId(channel, group), mayBeStored) : heads;
-    loadProcess(loaded, mailbox, group.getProcessId(), mayBeStored);
-    for (SubscriberGroup sibling : siblings) {
-      loadProcess(loaded, mailbox, sibling.getProcessId(), mayBeStored);
-    }
+    boolean readsStored = mayBeStored;
+    WorkBudget budget = execution.getState().getBudget();
+    budget.runRepeatedReads(() -> {
+      loadProcess(loaded, mailbox, group.getProcessId(), readsStored);
+      for (SubscriberGroup sibling : siblings) {
+        loadProcess(loaded, mailbox, sibling.getProcessId(), readsStored);
+      }
+    });
     return loaded;
   }
 
