@@ -9,7 +9,7 @@
 The same wait precedes the refusal of a late answer, and of a poll whose `idempotency-key` could not be stored.
 
 **Fix.** `OutageTimer` ends each of these waits after 5 s without the partition's leader, or after 15 s. The returns continue.
-The poll fails with "The outcome is unknown", and a poll with a key keeps its claim. `UNAVAILABLE` would promise that the poll has left no lease,
+The poll fails with "The outcome is unknown", and a poll with a key keeps its claim until the returns have ended. `UNAVAILABLE` would promise that the poll has left no lease,
 and a "no jobs" on another node would then contradict it, which is the wrong answer that the earlier fix ended.
 
 | Option | Result |
@@ -18,6 +18,9 @@ and a "no jobs" on another node would then contradict it, which is the wrong ans
 | 5 s without a leader in total | One threshold, but it ends the poll during a one-way cut of 12 s, which `pollWhoseWorkerIsNotStoredIsRefusedOnlyAfterItsJobsAreAvailable` rejected |
 | A timeout of 5 s, whatever the leader does | Not built: a slow partition would lose the polls whose names it stores in 5 to 10 s |
 | **5 s in a row, or 15 s** | Chosen |
+
+**My first version never released that claim.** An independent test of it cut a node off for 8 s, and all 20 repeats with the poll's key were refused although its job had been returned.
+The receiver now learns of the returns' end. `IdempotentPollClaimTest.pollThatAnOutageEndsReleasesItsClaimAfterItsReturns` shows it.
 
 **Cost.** One timer per poll that takes jobs from the level `elements` on. Such a poll gets 504 or `DEADLINE_EXCEEDED` where 0.4.0 answered `UNAVAILABLE`.
 

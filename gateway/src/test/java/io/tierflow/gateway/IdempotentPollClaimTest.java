@@ -127,6 +127,28 @@ class IdempotentPollClaimTest {
     assertThat(fixture.callOnLoop(jobs.returnedLeaseIds::size)).isEqualTo(isRejected ? 1 : 0);
   }
 
+  @Test
+  void pollThatAnOutageEndsReleasesItsClaimAfterItsReturns() throws Exception {
+    FakeJobs jobs = fixture.cluster.jobs;
+    fixture.cluster.responder =
+        request -> {
+          // The outage begins with the rejection, so it delays the return.
+          fixture.cluster.isDroppingRequests |= request.getStorePollResult().hasResult();
+          return request.getStorePollResult().hasResult()
+              ? FakeCluster.createResponse(Response.Status.ALREADY_EXISTS)
+              : rejectEveryResult(request);
+        };
+    Future<HttpResponse<String>> response = startPoll();
+    fixture.callOnLoop(() -> jobs.createJob(0, "{}"));
+    assertThat(response.get().statusCode()).isEqualTo(504);
+    assertThat(claimantIds).hasSize(1);
+
+    fixture.cluster.isDroppingRequests = false;
+
+    fixture.waitUntil(claimantIds::isEmpty);
+    assertThat(fixture.callOnLoop(jobs.returnedLeaseIds::size)).isOne();
+  }
+
   /** A fence makes the router refuse calls at once, as an outage does after 5 s. */
   @Test
   void releaseThatTheRouterRefusesIsRepeated() throws Exception {

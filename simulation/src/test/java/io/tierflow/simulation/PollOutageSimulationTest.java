@@ -46,6 +46,11 @@ class PollOutageSimulationTest {
     public void onUnreturnedJobs() {
       results.add("outage");
     }
+
+    @Override
+    public void onReturnsEnded() {
+      results.add("late return");
+    }
   }
 
   @BeforeEach
@@ -78,8 +83,7 @@ class PollOutageSimulationTest {
     cutGatewayOff(Request::hasReturnJob, Duration.ofSeconds(cutSeconds));
 
     StockWorkerModel.callGateway(
-        gateway,
-        core -> core.returnJobs(jobs, () -> results.add("returned"), () -> results.add("outage")));
+        gateway, core -> core.returnJobs(jobs, () -> results.add("returned"), new NamedReceiver()));
 
     assertResultAndReturn(expectedResult);
   }
@@ -88,7 +92,9 @@ class PollOutageSimulationTest {
     scenario.runForMillis(6_000);
     assertThat(results).as("results after 6 s").containsExactly(expectedResult);
     scenario.runForMillis(10_000);
-    assertThat(results).as("results after the cut").containsExactly(expectedResult);
+    assertThat(results.subList(1, results.size()))
+        .as("results after the cut")
+        .isEqualTo(expectedResult.equals("outage") ? List.of("late return") : List.of());
     assertThat(pollJobs(scenario.getLeader(1))).hasSize(JOB_COUNT);
   }
 

@@ -315,12 +315,17 @@ final class IdempotentPoll implements JobListener {
       return;
     }
     if (failure.equals(WorkerCall.UNRETURNED_JOBS)) {
-      // The call may still have leases, and therefore keeps its claim.
+      // The call may still have leases, and keeps its claim until onReturnsEnded.
       state = State.ENDED;
     } else {
       releaseClaim();
     }
     client.onFailure(failure);
+  }
+
+  @Override
+  public void onReturnsEnded() {
+    releaseClaim();
   }
 
   /** In the other states, the result of the running command ends the call. */

@@ -42,4 +42,7 @@ public interface JobListener {
 
   /** Closes the connection at once, which frees what it has buffered. */
   void resetConnection();
+
+  /** The call has failed with {@link WorkerCall#UNRETURNED_JOBS}, and those returns have ended. */
+  default void onReturnsEnded() {}
 }

@@ -179,13 +179,9 @@ public final class WorkerCall {
     if (jobs.isEmpty()) {
       onReturned.run();
     } else {
-      bridge.runOnCore(core ->
-          core.returnJobs(jobs, () -> replies.addReply(onReturned), this::failUnreturnedJobs));
+      bridge.runOnCore(
+          core -> core.returnJobs(jobs, () -> replies.addReply(onReturned), new Receiver()));
     }
-  }
-
-  private void failUnreturnedJobs() {
-    replies.addReply(() -> listener.onFailure(UNRETURNED_JOBS));
   }
 
   private void runWithHandle(Consumer<JobHandle> action) {
@@ -232,7 +228,12 @@ public final class WorkerCall {
 
     @Override
     public void onUnreturnedJobs() {
-      failUnreturnedJobs();
+      replies.addReply(() -> listener.onFailure(UNRETURNED_JOBS));
+    }
+
+    @Override
+    public void onReturnsEnded() {
+      replies.addReply(listener::onReturnsEnded);
     }
 
     @Override

@@ -238,9 +238,10 @@ public final class GatewayCore {
     jobs.returnJobs(undeliveredJobs, onReturned);
   }
 
-  /** See {@link JobBroker#returnJobs(List, Runnable, Runnable)}. */
-  public void returnJobs(List<LeasedJob> undeliveredJobs, Runnable onReturned, Runnable onOutage) {
-    jobs.returnJobs(undeliveredJobs, onReturned, onOutage);
+  /** See {@link JobBroker#returnJobs(List, Runnable, JobReceiver)}. */
+  public void returnJobs(
+      List<LeasedJob> undeliveredJobs, Runnable onReturned, JobReceiver receiver) {
+    jobs.returnJobs(undeliveredJobs, onReturned, receiver);
   }
 
   /** See {@link JobBroker#settleJobs}. */

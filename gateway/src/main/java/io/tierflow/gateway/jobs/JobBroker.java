@@ -455,12 +455,18 @@ public final class JobBroker {
   }
 
   /**
-   * Runs {@code onOutage} instead of {@code onReturned} if an {@link OutageTimer} expires first.
-   * The returns continue. {@code jobs} must not be empty.
+   * If an {@link OutageTimer} expires first, {@code receiver} gets {@link
+   * JobReceiver#onUnreturnedJobs} in place of {@code onReturned}. {@code jobs} must not be empty.
    */
-  public void returnJobs(List<LeasedJob> jobs, Runnable onReturned, Runnable onOutage) {
-    OutageTimer outageTimer = new OutageTimer(host, jobs, () -> host.deferCallback(onOutage));
+  public void returnJobs(List<LeasedJob> jobs, Runnable onReturned, JobReceiver receiver) {
+    OutageTimer outageTimer = new OutageTimer(host, jobs, () -> reportOutage(jobs, receiver));
     returnJobs(jobs, outageTimer.wrapCompletion(onReturned));
+  }
+
+  /** Call once the returns of all {@code jobs} have begun. */
+  void reportOutage(List<LeasedJob> jobs, JobReceiver receiver) {
+    host.deferCallback(receiver::onUnreturnedJobs);
+    ledger.runWhenSettled(jobs, receiver::onReturnsEnded);
   }
 
   /**

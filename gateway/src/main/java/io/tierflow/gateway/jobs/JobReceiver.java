@@ -38,6 +38,9 @@ public interface JobReceiver {
     onMissedJobs();
   }
 
+  /** Follows {@link #onUnreturnedJobs} once the returns have been answered or have timed out. */
+  default void onReturnsEnded() {}
+
   /** The gateway ended a stream or refused a new worker. The worker should use another node. */
   default void onStreamClosed() {}
 

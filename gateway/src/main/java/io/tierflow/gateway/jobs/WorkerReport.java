@@ -109,7 +109,7 @@ final class WorkerReport {
 
   private void abortReport() {
     stopWaiting(deliverableJobs);
-    host.deferCallback(worker.receiver::onUnreturnedJobs);
+    worker.subscription.broker.reportOutage(takenJobs, worker.receiver);
   }
 
   private void stopWaiting(Set<LeasedJob> jobsToReturn) {
