@@ -73,6 +73,38 @@ class LateCompletionSimulationTest {
     assertThat(replacePoll()).as(JOBS).doesNotContain(jobKey);
   }
 
+  @Test
+  void pollBehindALastingDelayGetsOnlyLeasesThatOutlastIt() {
+    scenario.waitForResult(startPoll(gateway, 300_000));
+    scenario.network.addFilter(
+        (_, to, _) -> to == gateway.getNodeId() ? Duration.ofSeconds(2).toNanos() : Filter.PASS);
+    for (int index = 0; index < 12; index++) {
+      StockWorkerModel.startInstance(scenario, gateway.getNodeId());
+      scenario.runForMillis(500);
+    }
+    List<Long> expiredKeys = startPoll(gateway, 1_000);
+    scenario.runForMillis(10_000);
+
+    assertThat(expiredKeys).isEmpty();
+    assertThat(scenario.waitForResult(replacePoll())).isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs after their deadline")
+  void gatewayWithoutAnUndelayedResponseDeliversNoExpiredLease() {
+    Machine other =
+        scenario.getFollowers(1).stream()
+            .filter(machine -> machine.getNodeId() != 0)
+            .findFirst()
+            .orElseThrow();
+    scenario.network.addFilter(
+        (_, to, _) -> to == other.getNodeId() ? Duration.ofSeconds(2).toNanos() : Filter.PASS);
+    List<Long> expiredKeys = startPoll(other, 1_000);
+    scenario.runForMillis(15_000);
+
+    assertThat(expiredKeys).as("jobs after their deadline").isEmpty();
+  }
+
   private long pushTimedOutJob() {
     scenario.waitForResult(startPoll(leader, 2_000));
     return pushJob();

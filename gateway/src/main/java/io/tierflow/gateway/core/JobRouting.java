@@ -145,7 +145,7 @@ final class JobRouting implements JobHost {
 
     @Override
     public long getPartitionTimeMillis() {
-      return channel.clock.getMillis(context.getNanos());
+      return channel.clock.getUndelayedMillis(context.getNanos());
     }
 
     @Override

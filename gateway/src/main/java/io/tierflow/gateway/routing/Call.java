@@ -175,10 +175,15 @@ final class Call {
     if (!PublicationAnswers.hasTimeToLive(request)) {
       return false;
     }
-    long startNanos = callId == getLatestCallId() ? sentNanos : submittedNanos;
+    long startNanos = getStartNanos(callId);
     return Math.min(maxAgeMillis, NANOSECONDS.toMillis(nowNanos - startNanos))
         > PublicationAnswers.getMaxDelayMillis(
             request, NANOSECONDS.toMillis(startNanos - submittedNanos));
+  }
+
+  /** Returns a time that is not after the attempt {@code callId} was sent. */
+  long getStartNanos(long callId) {
+    return callId == getLatestCallId() ? sentNanos : submittedNanos;
   }
 
   boolean isSafeToRepeat() {

@@ -16,9 +16,15 @@ public final class PartitionClock {
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
+  /** {@link #maxOffsetMillis} can be ahead by a round trip, which must not end short leases. */
+  private static final long MAX_OFFSET_TOLERANCE_MILLIS = 100;
+
   private long currentOffsetMillis = NO_OFFSET;
   private long previousOffsetMillis = NO_OFFSET;
   private long windowEndNanos;
+
+  /** The largest offset of all samples that no later round trip has disproved. */
+  private long maxOffsetMillis = NO_OFFSET;
 
   private TimeOffsets slotOffsets = TimeOffsets.NONE;
 
@@ -36,6 +42,28 @@ public final class PartitionClock {
     }
     currentOffsetMillis =
         Math.max(currentOffsetMillis, partitionTimeMillis - NANOSECONDS.toMillis(nowNanos));
+    maxOffsetMillis = Math.max(maxOffsetMillis, currentOffsetMillis);
+  }
+
+  /**
+   * The partition has read {@code partitionTimeMillis} after a request left at {@code sentNanos}.
+   */
+  void addRoundTrip(long partitionTimeMillis, long sentNanos) {
+    // A batch that no engine has produced has no time.
+    if (partitionTimeMillis != 0) {
+      maxOffsetMillis =
+          Math.min(maxOffsetMillis, partitionTimeMillis - NANOSECONDS.toMillis(sentNanos));
+    }
+  }
+
+  /**
+   * Like {@link #getMillis}, but a lasting delay does not make it late. After the partition's time
+   * has gone back, it is ahead until the next round trip, such as the return of a lease.
+   */
+  public long getUndelayedMillis(long nowNanos) {
+    return Math.max(
+        getMillis(nowNanos),
+        maxOffsetMillis - MAX_OFFSET_TOLERANCE_MILLIS + NANOSECONDS.toMillis(nowNanos));
   }
 
   public boolean hasSample() {

@@ -302,6 +302,8 @@ public final class RequestRouter {
       }
       Call call = calls.get(CallIds.getCallNumber(response.getCallId()));
       if (call != null) {
+        channel.clock.addRoundTrip(
+            batch.getPartitionTimeMillis(), call.getStartNanos(response.getCallId()));
         handleResponse(call, response, maxAgeMillis, nowNanos);
       }
     }
