@@ -130,16 +130,28 @@ class RetriedPublicationTest extends EngineFixture {
     assertThat(messages.getSeenValues(key)).containsExactly(2);
   }
 
+  /** Neither call's answer has reached the client. */
   @ParameterizedTest
-  @CsvSource({"4, false", "5, false", "5, true"})
-  void retryRevivesNoMessageThatAConcurrentCallHasAcknowledged(int level, boolean isOfFirstCall) {
-    cluster.featureLevel = level;
+  @ValueSource(booleans = {false, true})
+  void retryOfEitherConcurrentCallRevivesTheMessage(boolean isOfFirstCall) {
     Request.Builder retry = publishTwice(isOfFirstCall);
     long key = createReceiverAfterExpiry("k");
 
     client.sendAndExpectOk(retry);
 
-    assertThat(messages.getSeenValues(key)).isEmpty();
+    assertThat(messages.getSeenValues(key)).containsExactly(1);
+  }
+
+  /** The first call's answer has reached the client, but the leader has the same inputs. */
+  @Test
+  @ExpectedFailure(message = "messages taken after their expiry")
+  void retryRevivesNoMessageThatAConcurrentCallHasAcknowledged() {
+    Request.Builder retry = publishTwice(false);
+    long key = createReceiverAfterExpiry("k");
+
+    client.sendAndExpectOk(retry);
+
+    assertThat(messages.getSeenValues(key)).as("messages taken after their expiry").isEmpty();
   }
 
   @ParameterizedTest
@@ -150,22 +162,10 @@ class RetriedPublicationTest extends EngineFixture {
     long key = createReceiverAfterExpiry("k");
     messages.publishRange("k", 2, 3, HOUR_MILLIS, 0);
 
-    client.sendAndExpectOk(retry);
+    assertIsNotAcknowledged(retry);
     client.sendAndExpectOk(retry.setIsRetry(false).setIssuedAtMillis(cluster.nowMillis));
 
     assertThat(messages.getSeenValues(key)).containsExactly(2);
-  }
-
-  @Test
-  @ExpectedFailure(message = "messages taken after their expiry")
-  void retryRevivesNoMessageThatACallOfTheSameMillisecondHasAcknowledged() {
-    Request.Builder second = publishWithIdempotencyKey();
-    client.sendAndExpectOk(second);
-    long key = createReceiverAfterExpiry("k");
-
-    client.sendAndExpectOk(second.setIsRetry(true));
-
-    assertThat(messages.getSeenValues(key)).as("messages taken after their expiry").isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.codec.SlotCommandTimes;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.MessageContext;
 import io.tierflow.engine.execution.RequestRecords;
@@ -47,30 +48,46 @@ final class MessageCommands {
   }
 
   /**
-   * Answers a request whose {@code success} is stored. Once a client's repeat may have acknowledged
-   * the message, no retry changes it or its record.
+   * Answers a request whose {@code success} is stored. The leader cannot tell whether another call
+   * with that idempotency key has been acknowledged. So a concurrent repeat's retry keeps the
+   * message, and a success that such a call may have got is never replaced.
    */
   Response answerRepeat(Response success, RequestRecords records) {
-    if (!PublicationAnswers.hasTimeToLive(request) || RequestRecords.isRepeated(success)) {
+    BufferedMessage message =
+        PublicationAnswers.hasTimeToLive(request) ? findMessage(success.getKey()) : null;
+    if (message == null) {
       return success;
     }
-    for (BufferedMessage message :
-        getChannel().getLog().findDuplicateCandidates(createMessage(request.getPublishMessage()))) {
-      if (message.getKey() != success.getKey()) {
-        continue;
-      }
-      // Only the attempts of one call share an issue time, and so this expiry.
-      if (message.getRequestExpiryMillis() != RequestRecords.getExpiryMillis(request)) {
-        records.markRepeated(execution.getTransaction(), request);
-        return success;
-      }
-      Response answer = answerRetry(message);
-      if (answer.getStatus() != Response.Status.OK && request.getRequestId().getClientSupplied()) {
-        records.putResponse(execution, request, createStoredFailure(answer));
-      }
-      return answer;
+    // Only the attempts of one call share an issue time, and so this expiry.
+    boolean isFirstCall =
+        message.getRequestExpiryMillis() == RequestRecords.getExpiryMillis(request);
+    boolean wasRepeated = RequestRecords.isRepeated(success);
+    if (!isFirstCall && !wasRepeated) {
+      records.markRepeated(execution.getTransaction(), request);
     }
-    return success;
+    if (!isFirstCall
+        && request.getIssuedAtMillis()
+            >= message.getPublishTimeMillis() + SlotCommandTimes.TOLERANCE_MILLIS) {
+      return success;
+    }
+    Response answer = answerRetry(message);
+    if (answer.getStatus() != Response.Status.OK
+        && isFirstCall
+        && !wasRepeated
+        && request.getRequestId().getClientSupplied()) {
+      records.putResponse(execution, request, createStoredFailure(answer));
+    }
+    return answer;
+  }
+
+  private @Nullable BufferedMessage findMessage(long messageKey) {
+    return getChannel()
+        .getLog()
+        .findDuplicateCandidates(createMessage(request.getPublishMessage()))
+        .stream()
+        .filter(message -> message.getKey() == messageKey)
+        .findFirst()
+        .orElse(null);
   }
 
   /** A client's repeat must not get the success that the gateway's retry was denied. */
