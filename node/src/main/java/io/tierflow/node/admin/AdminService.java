@@ -23,6 +23,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC service behind the operator commands. */
@@ -73,18 +74,14 @@ public final class AdminService {
             SUBMIT_OPERATION,
             createHandler(
                 loop,
-                (ControlRequest request, Consumer<ControlResponse> callback) -> {
-                  String refusal = findRefusal(core.getMetadata(), request);
-                  if (refusal != null) {
-                    callback.accept(
-                        ControlResponse.newBuilder()
-                            .setStatus(ControlResponse.Status.REFUSED)
-                            .setErrorMessage(refusal)
-                            .build());
-                  } else {
-                    core.getControlPlane().submitRequest(request, CONTROL_TIMEOUT_MILLIS, callback);
-                  }
-                }))
+                (ControlRequest request, Consumer<ControlResponse> callback) ->
+                    submitOperation(
+                        core::getMetadata,
+                        (next, onResponse) ->
+                            core.getControlPlane()
+                                .submitRequest(next, CONTROL_TIMEOUT_MILLIS, onResponse),
+                        request,
+                        callback)))
         .addMethod(
             CONFIRM_TIME,
             createHandler(
@@ -135,6 +132,50 @@ public final class AdminService {
         .setType(MethodDescriptor.MethodType.UNARY)
         .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
         .build();
+  }
+
+  /**
+   * A control leader of 0.4.0 lacks the refusals, and this node's metadata can be outdated. The
+   * response to a query of that leader follows once this node has the leader's metadata.
+   */
+  static void submitOperation(
+      Supplier<Metadata> metadata,
+      BiConsumer<ControlRequest, Consumer<ControlResponse>> control,
+      ControlRequest request,
+      Consumer<ControlResponse> callback) {
+    Runnable submitUnlessRefused =
+        () -> {
+          String refusal = findRefusal(metadata.get(), request);
+          if (refusal == null) {
+            control.accept(request, callback);
+          } else {
+            callback.accept(
+                ControlResponse.newBuilder()
+                    .setStatus(ControlResponse.Status.REFUSED)
+                    .setErrorMessage(refusal)
+                    .build());
+          }
+        };
+    boolean isRefusable =
+        request.hasScheduleBackups()
+            || request.hasDrainNodeId()
+            || request.hasRemoveNodeId()
+            || request.getHistory().getConfigure().hasIndexNodeId();
+    if (!isRefusable || metadata.get().getFeatureLevel() >= Fencing.FEATURE_LEVEL) {
+      submitUnlessRefused.run();
+      return;
+    }
+    control.accept(
+        ControlRequest.newBuilder()
+            .setGetStatus(ControlRequest.GetStatus.getDefaultInstance())
+            .build(),
+        response -> {
+          if (response.getStatus() == ControlResponse.Status.OK) {
+            submitUnlessRefused.run();
+          } else {
+            callback.accept(response);
+          }
+        });
   }
 
   /** Returns why this node does not pass {@code request} to the control leader, or null. */
