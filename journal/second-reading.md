@@ -36,3 +36,15 @@ The manual therefore now tells users who keep a container's token on its host to
 | [A later disk lacks the control leader](bugs/later-disk-does-not-exit.md) | Holds | `node add` is no further input: a backup from during the node's first addition has the same pending member |
 | [All restart, one with an abandoned history](bugs/restores-without-a-remedy.md#why-the-third-wait-remains) | Holds, with another twin | Its twin has two old disks of three, beyond the fault model. One suffices if B lags from before both histories: B takes the metadata of whichever node it hears first, and then counts as that node's majority. A rule that compares the control logs instead might be safe, and was not built |
 | [A crash directly after the catch-up](bugs/restored-disks.md#a-refusal-for-a-disk-that-has-caught-up) | Holds, for another reason | The replica does know the last entry, from its admission, and could store that first. But a disk has caught up only if it also has every replica that the control group lists, and that answer must be stored too. `status` names the disk until then |
+
+## The last changes of tests
+
+Each reader had not written the change.
+
+| Change | Verdict |
+| --- | --- |
+| `RepairSimulationTest.continuesAfterAPromotion`: the log's floor is 1 MiB instead of 256 KiB | The set-up was wrong: its own comment requires one interval of writes, which is 600 KB for this workload. The checks are the same. It meets fewer overflows of the log, which only `RandomArchiveTest` still has at 256 KiB |
+| `DefaultStateFilesTest`: the expected failure of a drill at one address became five refusals | As strict. The old test and a passing one required opposite results for equal inputs, and the refusal loses no event |
+| `StandbyDamageTest.plannedSwitchPassesALogThatExpiresAfterItsCheck` deletes the records itself | Stricter: it also requires the reload and the value |
+| `HistorySearchTest` with `allowPartialResults` | It was weaker, since no real node got the SDK's own requests any more. Restored |
+| `RandomStoreFaultTest`'s narrower exception | Stricter. Over 2,000 seeds it showed a bug of the fenced primary, which is fixed |
