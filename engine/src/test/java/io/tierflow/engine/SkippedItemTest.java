@@ -51,6 +51,30 @@ class SkippedItemTest extends EngineFixture {
   }
 
   @Test
+  void skippedItemWhoseOutputElementHasFailedReadsNoResultOfAnother() {
+    String output = "outputCollection='costs' outputElement='=[item, assert(cost, cost != null)]'";
+    long key =
+        deployAndStart(
+            "{'items':[1,2]}",
+            connectItems(
+                START,
+                createNode(
+                    "serviceTask",
+                    "x",
+                    createExtensions(Models.createJobType("x")),
+                    createLoop(false, output, "")),
+                createTask("after")));
+    List<LeasedJob> jobs = client.activateJobs("x");
+    client.completeJob(jobs.get(0), "{}");
+    client.completeJob(jobs.get(1), "{'cost':7}");
+
+    long itemKey = client.getIncident(key).getElementInstanceKey();
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectKey(itemKey)));
+
+    assertThat(client.getVariables(key)).containsEntry("costs", "[null,[2,7]]");
+  }
+
+  @Test
   void skippedItemWhoseCompletionConditionFailsHasNoOutput() {
     String loop =
         createLoop(false, "outputCollection='costs' outputElement='=[item, cost]'", "=cost > 9");

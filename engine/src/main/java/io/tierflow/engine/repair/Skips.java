@@ -162,8 +162,10 @@ final class Skips {
   private void completeItem(Element item) {
     Element body = item.getParent();
     boolean hasSetVariables = hasResult(item) && !awaitsMappings(item, item.getNode());
+    // With an incident, that result has not sufficed for the loop's expressions.
+    boolean hasUsableResult = hasSetVariables && !item.hasIncident();
     // An earlier item may have met the completion condition.
-    if (!item.isLive() || (!hasSetVariables && readsOuterVariable(item))) {
+    if (!item.isLive() || (!hasUsableResult && readsOuterVariable(item))) {
       return;
     }
     try {
