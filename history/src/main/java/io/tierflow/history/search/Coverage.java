@@ -118,6 +118,22 @@ final class Coverage {
     return gap != null || gaps.canMissPresentItems(status);
   }
 
+  /**
+   * Returns whether an instance in any version of the definition's process records no elements. It
+   * can have migrated from that definition, which only a scan of all operations would tell.
+   */
+  boolean hasVersionWithoutElements(long definitionKey) throws SQLException {
+    Sql query =
+        formatSql(
+            "SELECT count(*) FROM %s AS total JOIN %s AS other USING (definition_key) WHERE instance_count > 0 AND level < %s AND process_id IN (SELECT process_id FROM %s WHERE %s)",
+            Table.INSTANCE_TOTAL,
+            Table.DEFINITION,
+            Level.ELEMENTS_VALUE,
+            Table.DEFINITION,
+            Sql.createSql("definition_key = ?", definitionKey));
+    return session.queryNumber(query, 0) > 0;
+  }
+
   /** Returns the property {@code index} of a search for {@code entity}. */
   ObjectNode describeSearchCoverage(Entity entity, Filter filter) throws SQLException {
     Sql stateTest =

@@ -205,7 +205,10 @@ public final class Searches {
           .putObject("page")
           .put(
               "hasMoreTotalItems",
-              isAffectedByGap || !index.path("omittedProcessDefinitionIds").isEmpty());
+              isAffectedByGap
+                  || !index.path("omittedProcessDefinitionIds").isEmpty()
+                  || (scopeColumn == Column.DEFINITION_KEY
+                      && coverage.hasVersionWithoutElements(key)));
       answer.set(
           "items",
           new Totals(planner)

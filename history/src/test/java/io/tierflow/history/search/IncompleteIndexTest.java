@@ -9,6 +9,7 @@ import io.tierflow.history.index.RetentionLimits;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.SqliteDatabase;
 import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.protocol.event.Instance;
 import io.tierflow.protocol.event.Level;
 import io.tierflow.protocol.event.ReadRequest;
 import io.tierflow.protocol.event.ReadResponse;
@@ -49,6 +50,45 @@ class IncompleteIndexTest {
     assertThat(countInstances(database))
         .as("instances after the clock error")
         .isEqualTo(instanceCount);
+  }
+
+  @Test
+  void countsOfAVersionAreMarkedAfterAnInstanceWithoutElementsHasMigrated() throws Exception {
+    ReadResponse.Builder response = ReadResponse.newBuilder();
+    cluster.runCheckpoints(1);
+    Database database = copyEvents("index");
+    long checkpoint = cluster.getLastCursor().getCheckpoint() + 1;
+    for (long definitionKey : List.of(101L, 102L)) {
+      response
+          .addEventsBuilder()
+          .setId("z" + definitionKey)
+          .setCheckpoint(checkpoint)
+          .setInstanceKey(Long.MAX_VALUE)
+          .setRootInstanceKey(Long.MAX_VALUE)
+          .setDefinitionKey(definitionKey)
+          .setProcessId("migrating")
+          .getInstanceBuilder()
+          .setAction(definitionKey == 101 ? Instance.Action.STARTED : Instance.Action.MIGRATED)
+          .setLevel(Level.INSTANCES);
+    }
+    try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
+      sink.writeResponses(List.of(response.build()));
+    }
+
+    Searches searches = new Searches(database, Duration.ofMinutes(1));
+    assertThat(
+            searches
+                .getItem(Entity.PROCESS_INSTANCE, Long.MAX_VALUE)
+                .get("processDefinitionKey")
+                .asText())
+        .isEqualTo("102");
+    assertThat(List.of(101L, 1L))
+        .map(key ->
+            searches
+                .countDefinitionElements(key, new byte[0])
+                .at("/page/hasMoreTotalItems")
+                .asBoolean())
+        .containsExactly(true, false);
   }
 
   /** A stock client cannot tell the count of the second index from a complete one. */
