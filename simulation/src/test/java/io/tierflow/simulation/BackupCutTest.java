@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.MoveReport;
 import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
@@ -153,7 +154,20 @@ class BackupCutTest {
 
   @Test
   void cutIsReplacedIfANewLeaderHasALaterBase() {
-    Scenario scenario = new Scenario(1, 9, 2);
+    verifyLaterBaseReplacesTheCut(new Scenario(1, 9, 2));
+  }
+
+  /** An announced cut is also replaced because the new leader cannot confirm its pause. */
+  @Test
+  void unannouncedCutIsReplacedIfANewLeaderHasALaterBase() {
+    verifyLaterBaseReplacesTheCut(
+        new Scenario(
+            1,
+            ClusterSettings.createDefault(9, 2),
+            VersionRange.newBuilder().setMin(4).setMax(4).build()));
+  }
+
+  private static void verifyLaterBaseReplacesTheCut(Scenario scenario) {
     BackupScenario backups = new BackupScenario(scenario);
     long instanceKey = scenario.createRegister(scenario.getLeader(0), Slots.COUNT - 1);
     backups.archive.failCalls(SECOND_PART);
