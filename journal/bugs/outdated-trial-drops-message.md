@@ -16,7 +16,7 @@
 | **Count callers and bodies too, unless the timer's item has a sibling** | Chosen. Until then the step cannot end the loop, except by a completion condition or a throw. N items cost one further trial, not N²/2 |
 
 **Cost.** None without such a timer, and no transaction if the timer ends with the step, as a task's boundary timer does. A timer with a trial that outlasts steps of its scope, such as the deadline of a whole called process, costs a further transaction per step.
-If its step can end a called process, that includes the steps of the caller's scopes around the call. The end of an item reads the elements of an instance with such a timer, up to 256.
+If its step can end a called process or needs a trial anyway (a second test found that a call which ends at once hid that end), that includes the steps of the caller's scopes around the call. The end of an item reads the elements of an instance with such a timer, up to 256.
 
 **Open.** While several items run, a change in the caller and the end of another item repeat no trial. That matters if the step meets the completion condition, throws to the caller, or waits in the caller's part of its own item.
 

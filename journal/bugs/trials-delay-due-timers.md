@@ -8,6 +8,7 @@
 
 **Fix.** Trials run from a queue of their own on the heap. The entry remains for a trial that this queue loses, and is due after half of its timer's remaining time.
 The script's timers now fire within 0.4 s, and its broadcast takes 0.1 s.
+My first version made the entry due at once if its instance had deferred steps, and a second test showed the bug again with 3,000 items of one instance. Such a trial is now held, and then queued again.
 
 | Option | Outcome |
 | --- | --- |
@@ -16,6 +17,7 @@ The script's timers now fire within 0.4 s, and its broadcast takes 0.1 s.
 | **A separate queue** | Chosen |
 
 **Cost.** A trial that is pending at a change of leader or a move of its slot, or beyond 100,000 in a partition, announces its waits only after half of the remaining time. If its instance ends first, its entry stays until then.
+Many such entries can become due together, and then delay timers as before.
 Trials still take no pauses: a backlog uses the event loop's spare time, 16 at a time between other work.
 
 **Tests.** `AnnouncedWaitTest.backlogOfTrialsDelaysNoTimer` and `trialThatARestartHasLostRunsAfterHalfOfTheWait`.

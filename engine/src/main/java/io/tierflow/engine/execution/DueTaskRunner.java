@@ -12,6 +12,7 @@ import io.tierflow.engine.execution.message.Retention;
 import io.tierflow.engine.execution.start.StartTimers;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.execution.timer.TimerSteps;
+import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DueTask;
@@ -29,6 +30,9 @@ import java.util.function.Consumer;
 public final class DueTaskRunner {
   private final Execution execution;
   private final OverdueTimers overdueTimers;
+
+  /** The source of a held trial whose entry is not due, and must not be ordered by that time. */
+  private record EarlyTrial(ByteString key) {}
 
   public DueTaskRunner(Execution execution) {
     this.execution = execution;
@@ -116,9 +120,12 @@ public final class DueTaskRunner {
     Transaction transaction = execution.getTransaction();
     if (instance != null && execution.getInterpreter().hasDeferredSteps(instance)) {
       if (DueIndex.getDueMillis(key) > execution.getTimeMillis()) {
-        // Only a due entry can be held: it counts as an input of its due time.
-        transaction.delete(key);
-        execution.getDueTasks().scheduleTask(execution.getTimeMillis(), task.toBuilder());
+        execution
+            .getSubscriptionBarrier()
+            .tryHoldInput(
+                instance,
+                new HeldInputs.Input(
+                    new EarlyTrial(key), 0, createQueueingTask(execution.getExecutor(), key)));
         return;
       }
       if (tryHoldEntry(key, owner.getInstance())) {
@@ -135,6 +142,10 @@ public final class DueTaskRunner {
     runOnLiveElement(
         owner,
         element -> new AnnouncedWaits(execution).replaceAnnouncements(element, eventIndex, waits));
+  }
+
+  private static EngineHost.Task createQueueingTask(TransactionExecutor executor, ByteString key) {
+    return executor.createTask(resumed -> resumed.getDueTasks().queueTrial(key));
   }
 
   /**

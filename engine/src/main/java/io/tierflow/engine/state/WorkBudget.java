@@ -106,11 +106,12 @@ public final class WorkBudget {
   }
 
   /**
-   * Runs an {@code evaluation} of later steps' expressions, which must not make this step fail. All
+   * Runs an {@code evaluation} of later steps' expressions, which must fail no step or cycle. All
    * such evaluations of a step share a second set of its limits. Returns false if they exceed it.
    */
   public boolean tryEvaluateAhead(Runnable evaluation) {
     StepUsage ownUsage = getUsage();
+    long earlierWork = repeatableWork;
     setUsage(lookaheadUsage);
     try {
       evaluation.run();
@@ -118,6 +119,7 @@ public final class WorkBudget {
     } finally {
       lookaheadUsage = getUsage();
       setUsage(ownUsage);
+      repeatableWork = earlierWork;
     }
   }
 

@@ -113,7 +113,9 @@ public final class AnnouncedWaits {
    * their timers. The end of each item would otherwise repeat the trials of all.
    */
   private static boolean dependsOnAnyScope(Element owner, TimerRecord timer, Set<Long> scopeKeys) {
-    boolean mayEndProcess = getEvent(owner, timer).getNextWaits().mayEndProcess();
+    NextWaits next = getEvent(owner, timer).getNextWaits();
+    // The model's search stops at a call or a compensation, which can end at once.
+    boolean mayEndProcess = next.mayEndProcess() || next.isComputed();
     boolean hasSiblingItem = false;
     for (Element scope = owner; ; scope = scope.getParent()) {
       boolean isBody = scope.getNode() instanceof MultiInstanceBody;
