@@ -36,7 +36,7 @@ A hold has three causes, which need different answers: a queue (count it), a sta
 
 The same rule would let eight long creations block a gateway's other calls. [A bound at the leader](bugs/surge-of-long-creations-is-admitted.md) had failed because its refused calls
 became the whole partition's backlog. The notice now says that the leader is still running a new instance's steps, and the gateway gives that process or message name a credit of its own (`StartLimits`).
-It has an overload detector of its own: a burst is served, and an overload refuses only that process. The excess [no longer waits at the gateway](bugs/long-starts-block-short-ones.md), except [beyond 512 held creations](bugs/burst-of-long-starts.md). It first counted as the partition's backlog, [which refused others](bugs/long-creations-refuse-other-calls.md).
+It has an overload detector of its own: a burst is served, and an overload refuses only that process. The excess [no longer waits at the gateway](bugs/long-starts-block-short-ones.md). It first counted as the partition's backlog, [which refused others](bugs/long-creations-refuse-other-calls.md).
 
 | Option | Verdict |
 | --- | --- |

@@ -12,19 +12,17 @@
 
 **Cause,** by reading. The whole burst reaches the leader before any step has shown its cost, and all starts then share its time.
 
-The earlier queue refused a quarter to a half of a process's cheap creations beside an importer that waited for its answers, because its limit was the credit.
+**Open.** The queue refused a quarter to a half of a process's cheap creations beside an importer that waited for its answers, which 0.4.0 served, so it stays removed.
 
-**Fix.** A creation waits at its gateway while 512 of its process are held with unfinished steps on that partition. Other calls pass it, and one that expires there is refused. Repeats and messages never wait there.
+**Tried and undone.** A creation waited at its gateway while 512 of its process were held with unfinished steps on that partition. On one node with shared cores:
 
-| One node on shared cores | Runs | Failed calls of the other process | Long starts that succeed | Unknown outcomes |
+| Limit | Runs | Failed calls of the other process | Long starts that succeed | Unknown outcomes |
 | --- | --- | --- | --- | --- |
-| Before | 1 | 3, for 30 s | 23 | 3,977 |
-| After | 2 | None; the first waited for 6.4 and 6.9 s | 1,137 and 1,272 | 479 and 473 |
-| 400 tasks each, before | 1 | 1 | 4,000 | 0 |
-| 400 tasks each, after | 1 | None; the first waited for 5.3 s | 4,000 | 0 |
+| None | 1 | 3, for 30 s | 23 | 3,977 |
+| 512 | 2 | None; the first waited for 6.4 and 6.9 s | 1,137 and 1,272 | 479 and 473 |
 
-**Cost.** Beyond that limit, cheap creations of the process wait behind its costly ones. 512 that never settle keep the others out until their calls time out.
+An independent test then stopped a partition, and sent 25 creations a second that ran a few steps and waited for a key there. After 512, the process's creations with healthy keys were refused, which breaks a guarantee after one ordinary fault.
+The wrong guess was that a call which is held with unfinished steps keeps them until its answer. The leader sends that notice once, so the limit needs a second one for the steps' end.
+`LongStartTest.manyBlockedStartsKeepNoLaterStartOfTheirProcessOut` has that case.
 
-**Open.** The starts that are running at their deadline still have an unknown outcome. The limit is per gateway, so a burst through many gateways is limited less, and one of start messages not at all.
-
-**Test.** `LongStartTest.largeBurstWaitsAtTheGatewayWhereOtherCallsPassIt` and `creationsThatExpireAtTheGatewayAreRefusedAndNotExecuted`. `burstBeyondItsDeadlineIsRefused` is still expected to fail.
+**Test.** `LongStartTest.burstBeyondItsDeadlineIsRefused`, an expected failure. It shows the unknown outcomes, and not the other process.

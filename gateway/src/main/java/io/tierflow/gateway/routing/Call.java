@@ -42,7 +42,7 @@ final class Call {
   long sentNanos;
   long notBeforeNanos;
 
-  /** The limit that the attempt in flight uses, or for which this call waits. */
+  /** The limit that the attempt in flight uses. */
   StartLimits.@Nullable Limit startLimit;
 
   /** The leader holds the attempt in flight while it runs the first steps of a new instance. */

@@ -2,7 +2,6 @@ package io.tierflow.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.CreditGrants;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -68,7 +67,7 @@ final class CallQueue {
   }
 
   boolean isEmpty() {
-    return queued.isEmpty() && inFlight.isEmpty() && !startLimits.hasWaitingCalls();
+    return queued.isEmpty() && inFlight.isEmpty();
   }
 
   boolean hasQueuedCalls() {
@@ -135,7 +134,7 @@ final class CallQueue {
     } else if (queued.remove(call)) {
       // It may have been released from its limit, whose free capacity another call can now use.
       queueWaitingCalls(call);
-    } else if (!startLimits.removeWaitingCall(call)) {
+    } else {
       requireNonNull(concurrencyLimits.get(getLimitKey(call))).removeWaiting(call);
       slotBacklogCount -= call.isSearch() ? 0 : 1;
     }
@@ -153,12 +152,6 @@ final class CallQueue {
   private void queueCall(Call call) {
     queued.add(call);
     context.requestFlush();
-  }
-
-  /** Call periodically. */
-  void updateStartLimits(long nowNanos) {
-    startLimits.releaseCalls(credit, this::queueCall);
-    startLimits.removeIdleLimits(nowNanos);
   }
 
   /** The attempt stays in flight, but waits for another slot and no longer uses credit. */
@@ -184,9 +177,8 @@ final class CallQueue {
   List<Call> takeDueCalls(long nowNanos, boolean isDroppingBacklog, Consumer<Call> onTooLate) {
     List<Call> due = new ArrayList<>();
     List<Call> late = new ArrayList<>(0);
-    List<Call> diverted = new ArrayList<>(0);
     BitSet delayedSlots = new BitSet(0);
-    boolean hasBacklog = getBacklogCount() > 0 || startLimits.hasWaitingCalls();
+    boolean hasBacklog = getBacklogCount() > 0;
     Iterator<Call> calls = queued.iterator();
     while (calls.hasNext() && window.callCount < credit && window.sizeBytes < MAX_WINDOW_BYTES) {
       Call call = calls.next();
@@ -198,10 +190,7 @@ final class CallQueue {
         backoffTimer.runWithin(call.notBeforeNanos - nowNanos);
       } else if (!delayedSlots.get(call.getSlot())) {
         calls.remove();
-        if (!startLimits.tryPassCall(call)) {
-          call.refusalOutcome = Outcome.OVERLOADED;
-          diverted.add(call);
-        } else if (call.isResultWait() || tryEnterWindow(call)) {
+        if (call.isResultWait() || tryEnterWindow(call)) {
           call.isInFlight = true;
           call.lastContactNanos = nowNanos;
           call.sentNanos = nowNanos;
@@ -212,8 +201,6 @@ final class CallQueue {
         }
       }
     }
-    // Each may have been released from its slot's limit, which another call can now use.
-    diverted.forEach(this::queueWaitingCalls);
     late.forEach(onTooLate);
     return due;
   }

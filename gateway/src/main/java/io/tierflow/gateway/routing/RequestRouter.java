@@ -525,7 +525,7 @@ public final class RequestRouter {
         suspendLink(channel);
       }
       isAwaitingAnswer |= channel.link.isAwaitingAnswer();
-      channel.calls.updateStartLimits(nowNanos);
+      channel.calls.startLimits.removeIdleLimits(nowNanos);
       channel.gate.decayTransitCount();
       channel.updateGate(pending, nowNanos);
     }

@@ -6,35 +6,25 @@ import io.tierflow.protocol.schema.RequestOrBuilder;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.SequencedSet;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits one partition's calls that start instances with long first steps. Such a call is held and
  * returns its credit, although the leader still has its work to do. Each process or message name
  * with such calls therefore has an overload detector of its own, and during its overload half of
- * the credit. Only the excess of a large burst waits here, because only the leader can tell a cheap
- * call from a costly one. See journal/held-calls-and-credit.md.
+ * the credit. No call waits here, because only the leader can tell a cheap one from a costly one.
+ * See journal/held-calls-and-credit.md.
  */
 final class StartLimits {
-  /**
-   * Further creations of a process wait here, where other calls pass them. Their first transactions
-   * take a leader about 2 s, and more instances would only share its time until all time out.
-   */
-  private static final int MAX_HELD_CREATION_COUNT = 512;
-
   /** What a request names to start an instance. */
   private record Trigger(boolean isMessage, long definitionKey, String name) {}
 
-  /** The state of one trigger. It exists while a call is held or waits, or it is overloaded. */
+  /** The state of one trigger. It exists while one of its calls is held, or it is overloaded. */
   static final class Limit {
     /** The calls in flight that use this limit, oldest first. */
     private final SequencedSet<Call> counted = new LinkedHashSet<>();
 
-    private final NavigableSet<Call> waiting = new TreeSet<>(Call.SEND_ORDER);
     private int heldCount;
 
     /** The partition's own detector would refuse the calls of other triggers too. */
@@ -60,7 +50,6 @@ final class StartLimits {
 
   private final Map<Trigger, Limit> limits = new LinkedHashMap<>();
   private final CoreContext context;
-  private int waitingCount;
 
   StartLimits(CoreContext context) {
     this.context = context;
@@ -81,50 +70,6 @@ final class StartLimits {
     }
     limit.overload.extendOverload(nowNanos);
     return false;
-  }
-
-  boolean hasWaitingCalls() {
-    return waitingCount > 0;
-  }
-
-  /** Returns false, and keeps {@code call}, if it must wait for held creations of its process. */
-  boolean tryPassCall(Call call) {
-    Limit limit = findLimit(call);
-    // A repeat may only be asking for its stored result, and messages must keep their order.
-    if (limit == null
-        || call.hasAttempts()
-        || !call.getRequest().hasCreateInstance()
-        || (limit.heldCount < MAX_HELD_CREATION_COUNT && limit.waiting.lower(call) == null)) {
-      return true;
-    }
-    call.startLimit = limit;
-    limit.waiting.add(call);
-    waitingCount++;
-    return false;
-  }
-
-  /** Returns whether {@code call}, which is not in flight, was waiting here. */
-  boolean removeWaitingCall(Call call) {
-    Limit limit = call.startLimit;
-    if (limit == null) {
-      return false;
-    }
-    call.startLimit = null;
-    limit.waiting.remove(call);
-    waitingCount--;
-    return true;
-  }
-
-  /** Call periodically. Passes up to {@code maxCount} calls per process to {@code onReleased}. */
-  void releaseCalls(int maxCount, Consumer<Call> onReleased) {
-    for (Limit limit : limits.values()) {
-      int count = Math.min(maxCount, MAX_HELD_CREATION_COUNT - limit.heldCount);
-      for (; count > 0 && !limit.waiting.isEmpty(); count--) {
-        Call call = limit.waiting.getFirst();
-        removeWaitingCall(call);
-        onReleased.accept(call);
-      }
-    }
   }
 
   void recordAttempt(Call call) {
@@ -161,7 +106,7 @@ final class StartLimits {
   private void recordAnswers(Limit limit, int count, long nowNanos) {
     limit.overload.recordAnswers(
         count,
-        Math.max(0, limit.heldCount + limit.waiting.size() - CreditGrants.MIN_CREDIT),
+        Math.max(0, limit.heldCount - CreditGrants.MIN_CREDIT),
         context.hasRecentFailover(nowNanos),
         nowNanos);
   }
@@ -180,10 +125,7 @@ final class StartLimits {
   void removeIdleLimits(long nowNanos) {
     limits
         .values()
-        .removeIf(limit ->
-            limit.heldCount == 0
-                && limit.waiting.isEmpty()
-                && !limit.overload.isOverloaded(nowNanos));
+        .removeIf(limit -> limit.heldCount == 0 && !limit.overload.isOverloaded(nowNanos));
   }
 
   private @Nullable Limit findLimit(Call call) {

@@ -29,7 +29,6 @@ class LongStartTest extends OfferedLoadTestBase {
   private long busyUntilNanos;
   private boolean isRunningSteps = true;
   private int endlessStartCount;
-  private long timeoutMillis = 10_000;
 
   /** The most starts whose steps the leader had yet to finish. */
   private long maxUnfinishedCount;
@@ -194,39 +193,7 @@ class LongStartTest extends OfferedLoadTestBase {
     assertThat(counts).containsOnlyKeys(Outcome.OK);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void largeBurstWaitsAtTheGatewayWhereOtherCallsPassIt(boolean changesLeader) {
-    timeoutMillis = 60_000;
-    submitStarts(3_000, false);
-    fixture.runMillis(5_000);
-    // 512 and one credit, which is large because first transactions take no time here.
-    assertThat(maxUnfinishedCount).as("unfinished starts at the leader").isLessThan(1_500);
-
-    if (changesLeader) {
-      core.onLeaderHint(fixture.cluster.electLeader(1));
-    }
-    for (int step = 0; step < 400; step++) {
-      offerLoad(1, 100);
-    }
-
-    assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 3_000));
-    assertThat(counts).containsOnlyKeys(Outcome.OK);
-    assertThat(core.getStats().pendingCallCount()).isZero();
-  }
-
-  @Test
-  void creationsThatExpireAtTheGatewayAreRefusedAndNotExecuted() {
-    submitStarts(4_000, false);
-    fixture.runMillis(20_000);
-
-    assertThat(startCounts.get(Outcome.OVERLOADED))
-        .isGreaterThan(2_000)
-        .isEqualTo(4_000 + endlessStartCount);
-    assertThat(core.getStats().pendingCallCount()).isZero();
-  }
-
-  /** The last starts reach the leader with less time than the earlier ones take. */
+  /** The burst has reached the leader before its first steps show what it costs. */
   @Test
   @ExpectedFailure(message = "outcomes of the burst")
   void burstBeyondItsDeadlineIsRefused() {
@@ -254,6 +221,19 @@ class LongStartTest extends OfferedLoadTestBase {
     fixture.runMillis(500);
 
     assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 23));
+  }
+
+  /** No notice tells that the steps have ended, and that a call waits for a stopped partition. */
+  @Test
+  void manyBlockedStartsKeepNoLaterStartOfTheirProcessOut() {
+    endlessStartCount = 600;
+    submitStarts(600, false);
+    fixture.runMillis(5_000);
+
+    submitStarts(10, false);
+    fixture.runMillis(500);
+
+    assertThat(startCounts).isEqualTo(Map.of(Outcome.OK, 10));
   }
 
   @Test
@@ -308,7 +288,7 @@ class LongStartTest extends OfferedLoadTestBase {
       }
       core.submitRequest(
           request.build(),
-          timeoutMillis,
+          10_000,
           null,
           result -> {
             startCounts.merge(result.outcome(), 1, Integer::sum);
