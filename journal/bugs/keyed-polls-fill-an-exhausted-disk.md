@@ -6,10 +6,11 @@
 
 **Cause.** Such a poll stores its answer for an hour. The completions were refused, so each job was stored again after each timeout.
 
-**Fix.** The command that stores the answer is refused like a result of its size. The gateway returns the jobs and answers `RESOURCE_EXHAUSTED`, as in an overload.
+**Fix.** [Small results pass](exhausted-disk-stops-small-results.md), so such jobs end. Once a partition has refused a large result, it refuses a poll's claim, which precedes all of the poll's writes, until the disk has space.
 
-**Rejected.** [Accepting small results](exhausted-disk-stops-small-results.md) alone ends this case, but not the same one with large results.
+**Failed first.** The command that stores the answer was refused if it exceeded 1 KiB. Workers then got no job, and each refused poll had already written its leases and their returns.
+That used 108 of 200 MiB, which we took for a bound. A second independent test ended the node with 100 MiB free, after about 3,300 refused polls.
 
-**Cost.** While a disk is exhausted, a worker gets answers of over 1 KiB only without a key. The worker of the report now gets no job, where 0.4.0 completed all, and its refused polls used 108 of the 200 MiB before the use levelled off.
+**Cost.** After one refused result, the partition's keyed polls wait for space. Without one they store their answers as in 0.4.0, so a large backlog can still fill the disk.
 
-**Test.** `FiniteDiskTest.resultsOfJobsDoNotFillANearlyFullDiskAndAreAcceptedOnceItHasSpace`.
+**Test.** `FiniteDiskTest.keyedPollsAreRefusedBeforeTheirFirstWriteAndOnlyBesideRefusedResults`.

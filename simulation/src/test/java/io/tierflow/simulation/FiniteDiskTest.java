@@ -9,7 +9,9 @@ import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.StorePollResult;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -136,8 +138,6 @@ class FiniteDiskTest {
     assertThat(refusedJobKeys).hasSizeBetween(1, JOB_COUNT - 1);
     assertThat(scenario.callGateway(leader, Padding.setVariable(registerKey, 1)).outcome())
         .isEqualTo(Outcome.OVERLOADED);
-    assertThat(storePollResult(scenario, PADDING_BYTES)).isEqualTo(Outcome.OVERLOADED);
-    assertThat(storePollResult(scenario, SMALL_PADDING_BYTES)).isEqualTo(Outcome.OK);
     assertThat(completeJob(scenario, refusedJobKeys.removeLast(), SMALL_PADDING_BYTES))
         .isEqualTo(Outcome.OK);
     assertThat(scenario.callGateway(leader, Commands.cancelInstance(registerKey)).outcome())
@@ -176,6 +176,33 @@ class FiniteDiskTest {
     }
 
     assertThat(scenario.cluster.getRunningNodes()).hasSize(3);
+  }
+
+  /** A claim that gets {@code NOT_FOUND} has found no stored result, and permits the poll. */
+  @Test
+  void keyedPollsAreRefusedBeforeTheirFirstWriteAndOnlyBesideRefusedResults() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long jobKey = createJob(scenario);
+    SimulatedStateStorage state = scenario.getLeader(1).getDisk().getState();
+    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 4);
+    announceDisks(scenario);
+    StorePollResult.Builder claim =
+        StorePollResult.newBuilder().setClaim(PollClaim.newBuilder().setDurationMillis(10_000));
+    StorePollResult.Builder answer = StorePollResult.newBuilder();
+    answer.getResultBuilder().addJobsBuilder().setVariables(ByteString.copyFrom(new byte[2_000]));
+
+    assertThat(submitPollCommand(scenario, "a", claim).outcome()).isEqualTo(Outcome.NOT_FOUND);
+    assertThat(completeJob(scenario, jobKey)).isEqualTo(Outcome.OVERLOADED);
+    assertThat(submitPollCommand(scenario, "a", answer).outcome()).isEqualTo(Outcome.OK);
+    CallResult refusal = submitPollCommand(scenario, "b", claim);
+    assertThat(refusal.outcome()).isEqualTo(Outcome.OVERLOADED);
+    assertThat(refusal.response().getErrorMessage())
+        .contains("an earlier one with its idempotency-key may have")
+        .doesNotContain("not applied");
+
+    state.setCapacityBytes(MachineDisk.CAPACITY_BYTES);
+    announceDisks(scenario);
+    assertThat(submitPollCommand(scenario, "b", claim).outcome()).isEqualTo(Outcome.NOT_FOUND);
   }
 
   /** The refusal does not depend on whether the results would fill the disk. */
@@ -231,19 +258,14 @@ class FiniteDiskTest {
     return scenario.callGateway(scenario.getLeader(1), completion).outcome();
   }
 
-  private static Outcome storePollResult(Scenario scenario, int paddingBytes) {
-    Request.Builder request = Request.newBuilder();
-    request
-        .getStorePollResultBuilder()
-        .setJobType("work")
-        .getResultBuilder()
-        .addJobsBuilder()
-        .setVariables(ByteString.copyFromUtf8(Padding.createText(1, paddingBytes)));
+  private static CallResult submitPollCommand(
+      Scenario scenario, String key, StorePollResult.Builder command) {
+    Request request = Request.newBuilder().setStorePollResult(command.setJobType("work")).build();
     List<CallResult> results = new ArrayList<>();
     StockWorkerModel.callGateway(
         scenario.getLeader(1),
-        gateway -> gateway.submitRequest(request.build(), 20_000, "poll", results::add));
-    return scenario.waitForResult(results).outcome();
+        gateway -> gateway.submitRequest(request, 20_000, key, results::add));
+    return scenario.waitForResult(results);
   }
 
   private static long createJob(Scenario scenario) {

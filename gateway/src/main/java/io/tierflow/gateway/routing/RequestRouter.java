@@ -412,7 +412,8 @@ public final class RequestRouter {
   private void handleRefusal(Call call, Response.Status status, long nowNanos) {
     if (status == Response.Status.DISK_FULL && !call.mayBeApplied()) {
       context.refusedCallCount++;
-      finishCall(call, DISK_FULL);
+      boolean hasKey = call.getRequest().getRequestId().getClientSupplied();
+      finishCall(call, hasKey ? RoutingFailures.DISK_FULL_WITH_KEY : DISK_FULL);
     } else if (status == Response.Status.REQUEST_EXPIRED && call.mayBeApplied()) {
       finishCall(call, UNKNOWN);
     } else {

@@ -23,6 +23,14 @@ public final class RoutingFailures {
   static final CallResult DISK_FULL =
       CallResult.createFailure(
           Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");
+
+  /** The refusal precedes the lookup of a stored result. */
+  static final CallResult DISK_FULL_WITH_KEY =
+      CallResult.createFailure(
+          Outcome.OVERLOADED,
+          "A node's disk is nearly full. This call had no effect, but an earlier one with its"
+              + " idempotency-key may have. Retry with the same key");
+
   static final CallResult UNAVAILABLE =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
