@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
@@ -205,6 +206,21 @@ class FiniteDiskTest {
     assertThat(submitPollCommand(scenario, "b", claim).outcome()).isEqualTo(Outcome.NOT_FOUND);
   }
 
+  @Test
+  @ExpectedFailure(message = "outcome of the repeat")
+  void keyedRepeatGetsItsResultOnAnExhaustedDisk() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Request update = Requests.addressToSlot(Padding.setVariable(scenario.createRegister(), 1));
+    assertThat(submitWithKey(scenario, "a", update).outcome()).isEqualTo(Outcome.OK);
+    SimulatedStateStorage state = scenario.getLeader(1).getDisk().getState();
+    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 4);
+    announceDisks(scenario);
+
+    assertThat(submitWithKey(scenario, "a", update).outcome())
+        .as("outcome of the repeat")
+        .isEqualTo(Outcome.OK);
+  }
+
   /** The refusal does not depend on whether the results would fill the disk. */
   @Test
   @ExpectedFailure(message = "outcome of a result that fits")
@@ -261,6 +277,10 @@ class FiniteDiskTest {
   private static CallResult submitPollCommand(
       Scenario scenario, String key, StorePollResult.Builder command) {
     Request request = Request.newBuilder().setStorePollResult(command.setJobType("work")).build();
+    return submitWithKey(scenario, key, request);
+  }
+
+  private static CallResult submitWithKey(Scenario scenario, String key, Request request) {
     List<CallResult> results = new ArrayList<>();
     StockWorkerModel.callGateway(
         scenario.getLeader(1),
