@@ -8,10 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.event.EventDescriptions;
 import io.tierflow.protocol.Batches;
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.Wildcards;
 import io.tierflow.protocol.event.Level;
-import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.BatchView;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.Request;
@@ -52,21 +50,9 @@ class BatchPatternTest extends EngineFixture {
     boolean isFoundBySearch =
         replay.readEvents().stream()
             .anyMatch(event -> new Wildcards(pattern).test(event.getVariable().getValue()));
-    Request.Builder request = client.startRequest(Batches.HOME_SLOT);
-    BatchChange.Creation.Builder creation = request.getChangeBatchBuilder().getCreateBuilder();
-    creation
-        .addBoundsBuilder()
-        .addSlots(Slots.createRange(0, Slots.COUNT))
-        .setCounter(cluster.nextCounter);
-    creation
-        .getDefinitionBuilder()
-        .setCancel(true)
-        .getFilterBuilder()
-        .addVariablesBuilder()
-        .setField(FilterCondition.Field.VARIABLE)
-        .setVariableName("text")
-        .setOperator(FilterCondition.Operator.LIKE)
-        .addValues(pattern);
+    Request.Builder request =
+        new RepairClient(client)
+            .createCancelBatchRequest("text", FilterCondition.Operator.LIKE, pattern);
 
     long batchKey = client.sendAndExpectOk(request).getBatchAnswer().getBatches(0).getBatchKey();
     cluster.runFor(30_000);

@@ -18,6 +18,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Modifications that put a token on a parallel join. */
 class JoinModificationTest extends EngineFixture {
+  private static final String LABEL_BRANCH =
+      connectItems(
+          START,
+          createNode("parallelGateway", "fork"),
+          createTask("label"),
+          createNode("parallelGateway", "join"),
+          createTask("ship"));
+
   private final RepairClient repair = new RepairClient(client);
 
   @ParameterizedTest
@@ -26,12 +34,7 @@ class JoinModificationTest extends EngineFixture {
     long key =
         deployAndStart(
             "{}",
-            connectItems(
-                    START,
-                    createNode("parallelGateway", "fork"),
-                    createTask("label"),
-                    createNode("parallelGateway", "join"),
-                    createTask("ship"))
+            LABEL_BRANCH
                 + connectItems(
                     "fork",
                     createNode("parallelGateway", "split"),
@@ -52,15 +55,7 @@ class JoinModificationTest extends EngineFixture {
   @Test
   void parallelJoinIsActivatedOnlyWithoutOtherTokensForIt() {
     long key =
-        deployAndStart(
-            "{}",
-            connectItems(
-                    START,
-                    createNode("parallelGateway", "fork"),
-                    createTask("label"),
-                    createNode("parallelGateway", "join"),
-                    createTask("ship"))
-                + connectItems("fork", createTask("customs"), "join"));
+        deployAndStart("{}", LABEL_BRANCH + connectItems("fork", createTask("customs"), "join"));
     Modification.Builder move = createMove("label", "join");
     Request.Builder creation = client.createInstanceRequest(PROCESS, "k", "{}");
     creation.getCreateInstanceBuilder().addAllStartElementIds(List.of("customs", "join"));

@@ -39,18 +39,8 @@ class ListedRecordTest extends EngineFixture {
 
   @Test
   void showsTheCompletedTaskAndNotTheNextUntilTheStepHasTakenEffect() {
-    long key =
-        deployAndStart(
-            "{'key':'remote'}",
-            connectItems(
-                START,
-                createNode("userTask", "first", USER_TASK),
-                createNode("userTask", "second", USER_TASK)),
-            createBoundary("stopped", "second", true, createMessage("stop")));
-    Request.Builder completion = client.startRequestForKey(key);
-    completion
-        .getCompleteUserTaskBuilder()
-        .setUserTaskKey(listUserTasks(key).getUserTasks(0).getUserTaskKey());
+    long key = startTwoUserTasks();
+    Request.Builder completion = createCompletionRequest(key);
     cluster.lossProbability = 1;
     long callId = client.submitHeldRequest(completion);
     restartPartitions();
@@ -68,18 +58,8 @@ class ListedRecordTest extends EngineFixture {
   @ExpectedFailure(message = "the tasks in the events of an unconfirmed step")
   void recordsNoEventOfAStepUntilItHasTakenEffect() {
     cluster.historyLevel = Level.INSTANCES;
-    long key =
-        deployAndStart(
-            "{'key':'remote'}",
-            connectItems(
-                START,
-                createNode("userTask", "first", USER_TASK),
-                createNode("userTask", "second", USER_TASK)),
-            createBoundary("stopped", "second", true, createMessage("stop")));
-    Request.Builder completion = client.startRequestForKey(key);
-    completion
-        .getCompleteUserTaskBuilder()
-        .setUserTaskKey(listUserTasks(key).getUserTasks(0).getUserTaskKey());
+    long key = startTwoUserTasks();
+    Request.Builder completion = createCompletionRequest(key);
     cluster.lossProbability = 1;
     client.submitHeldRequest(completion);
 
@@ -277,5 +257,23 @@ class ListedRecordTest extends EngineFixture {
 
   private static List<String> getElementIds(Page page) {
     return page.getUserTasksList().stream().map(UserTaskView::getElementId).toList();
+  }
+
+  private long startTwoUserTasks() {
+    return deployAndStart(
+        "{'key':'remote'}",
+        connectItems(
+            START,
+            createNode("userTask", "first", USER_TASK),
+            createNode("userTask", "second", USER_TASK)),
+        createBoundary("stopped", "second", true, createMessage("stop")));
+  }
+
+  private Request.Builder createCompletionRequest(long key) {
+    Request.Builder completion = client.startRequestForKey(key);
+    completion
+        .getCompleteUserTaskBuilder()
+        .setUserTaskKey(listUserTasks(key).getUserTasks(0).getUserTaskKey());
+    return completion;
   }
 }

@@ -8,6 +8,7 @@ import static io.tierflow.engine.Models.createEventSubProcess;
 import static io.tierflow.engine.Models.createExtensions;
 import static io.tierflow.engine.Models.createJobType;
 import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createLoopTask;
 import static io.tierflow.engine.Models.createMappings;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
@@ -458,10 +459,8 @@ class MigrationTest extends EngineFixture {
         name ->
             connectItems(
                 START,
-                createNode(
-                    "serviceTask",
+                createLoopTask(
                     "a",
-                    createExtensions(createJobType("a")),
                     createLoop(false, "outputCollection='all' outputElement='=" + name + "'", "")));
     long key = deployAndStart("{'items':[1]}", createModel.apply("reslt"));
 
@@ -505,11 +504,8 @@ class MigrationTest extends EngineFixture {
         name ->
             connectItems(
                 START,
-                createNode(
-                    "serviceTask",
-                    "a",
-                    createExtensions(createJobType("a")),
-                    createLoop(false, "", "=numberOfCompletedInstances >= " + name)),
+                createLoopTask(
+                    "a", createLoop(false, "", "=numberOfCompletedInstances >= " + name)),
                 createTask("b"));
     long key = deployAndStart("{'items':[1,2,3],'threshold':1}", createModel.apply("treshold"));
     client.completeJob(client.activateJobs("a").getFirst(), "{}");

@@ -79,6 +79,14 @@ final class Models {
         createExtensions(createJobType(id.split(" ", 2)[0]), String.join("", extensions)));
   }
 
+  /**
+   * A service task with the multi-instance characteristics {@code loop}. Its job type is its ID.
+   */
+  static String createLoopTask(String id, String loop, String... extensions) {
+    return createNode(
+        "serviceTask", id, createExtensions(createJobType(id), String.join("", extensions)), loop);
+  }
+
   static String createJobType(String type) {
     return "<zeebe:taskDefinition type='" + type + "'/>";
   }

@@ -7,6 +7,7 @@ import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createEventSubProcess;
 import static io.tierflow.engine.Models.createExtensions;
 import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createLoopTask;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createSubProcess;
@@ -292,13 +293,7 @@ class ModificationTest extends EngineFixture {
 
   @Test
   void tokenThatReturnsToAnInterruptedScopeReopensItsEventSubProcesses() {
-    long key =
-        deployAndStart(
-            "{'key':'k'}",
-            SEQUENCE,
-            createEventSubProcess("stopped", true, createMessage("stop"), createTask("stopTask")),
-            createEventSubProcess("failed", true, Models.ERROR, createTask("errorTask")));
-    client.publishMessage("stop", "k", 0, "{}");
+    long key = startInterruptedInstance();
 
     repair.modifyInstance(key, createMove("stopTask", "b"));
     throwError(client.activateJob("b"), "E1", "{}");
@@ -311,13 +306,7 @@ class ModificationTest extends EngineFixture {
 
   @Test
   void tokenInAnotherEventSubProcessAlsoEndsTheInterruption() {
-    long key =
-        deployAndStart(
-            "{'key':'k'}",
-            SEQUENCE,
-            createEventSubProcess("stopped", true, createMessage("stop"), createTask("stopTask")),
-            createEventSubProcess("failed", true, Models.ERROR, createTask("errorTask")));
-    client.publishMessage("stop", "k", 0, "{}");
+    long key = startInterruptedInstance();
 
     repair.modifyInstance(key, createMove("stopTask", "errorTask"));
     client.publishMessage("stop", "k", 0, "{}");
@@ -426,10 +415,7 @@ class ModificationTest extends EngineFixture {
     long key =
         deployAndStart(
             "{'items':[1,2,3]}",
-            connectItems(
-                START,
-                createNode("serviceTask", "x", createExtensions(Models.createJobType("x")), loop),
-                createTask("after")));
+            connectItems(START, createLoopTask("x", loop), createTask("after")));
     List<LeasedJob> jobs = new ArrayList<>(client.activateJobs("x"));
     client.completeJob(jobs.getFirst(), "{'cost':7}");
     jobs.addAll(client.activateJobs("x"));
@@ -543,6 +529,17 @@ class ModificationTest extends EngineFixture {
         Modification.newBuilder().addTerminations(selectKey(listenerKey)),
         INVALID_ARGUMENT,
         "a listener of serviceTask 'a'");
+  }
+
+  private long startInterruptedInstance() {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            SEQUENCE,
+            createEventSubProcess("stopped", true, createMessage("stop"), createTask("stopTask")),
+            createEventSubProcess("failed", true, Models.ERROR, createTask("errorTask")));
+    client.publishMessage("stop", "k", 0, "{}");
+    return key;
   }
 
   private long startLoop(boolean isSequential) {

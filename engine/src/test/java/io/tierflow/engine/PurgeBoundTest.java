@@ -63,12 +63,8 @@ class PurgeBoundTest extends EngineFixture {
             PROCESS,
             connectItems(START, FORK, DELAY, WAIT, RECEIVED),
             connectItems("fork", STEPS)));
-    publishValue(1);
-    cluster.pauseTasks();
-    long key = client.createHeldInstance(PROCESS, "k", VARIABLES);
-    runTasksSlowlyFor(100_000);
-    injectFault(fault);
-    runTasksSlowlyFor(200_000);
+
+    long key = publishAndRunLongStep(fault);
 
     assertFirstValueIsReceived(key);
   }
@@ -108,12 +104,8 @@ class PurgeBoundTest extends EngineFixture {
   @ValueSource(strings = {"none", "restart", "move"})
   void expiredMessageIsRetainedDuringTheStepOfACall(String fault) {
     client.deployResource(createProcess(PROCESS, connectItems(START, STEPS, WAIT, RECEIVED)));
-    publishValue(1);
-    cluster.pauseTasks();
-    long key = client.createHeldInstance(PROCESS, "k", VARIABLES);
-    runTasksSlowlyFor(100_000);
-    injectFault(fault);
-    runTasksSlowlyFor(200_000);
+
+    long key = publishAndRunLongStep(fault);
 
     assertFirstValueIsReceived(key);
   }
@@ -262,5 +254,15 @@ class PurgeBoundTest extends EngineFixture {
 
   private long getWatermarkLagMillis() {
     return cluster.nowMillis - cluster.watermarkMillis;
+  }
+
+  private long publishAndRunLongStep(String fault) {
+    publishValue(1);
+    cluster.pauseTasks();
+    long key = client.createHeldInstance(PROCESS, "k", VARIABLES);
+    runTasksSlowlyFor(100_000);
+    injectFault(fault);
+    runTasksSlowlyFor(200_000);
+    return key;
   }
 }

@@ -2,9 +2,13 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.Batches;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Activation;
+import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.ElementMove;
 import io.tierflow.protocol.schema.ElementSelector;
+import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.MigrateInstance;
 import io.tierflow.protocol.schema.MigrationPlan;
@@ -98,6 +102,27 @@ final class RepairClient {
 
   void migrateInstance(long instanceKey, long targetKey, String... mappings) {
     client.sendAndExpectOk(createMigrateRequest(instanceKey, createPlan(targetKey, mappings)));
+  }
+
+  /** The batch cancels the instances of all slots whose variable {@code name} matches. */
+  Request.Builder createCancelBatchRequest(
+      String name, FilterCondition.Operator operator, String... values) {
+    Request.Builder request = client.startRequest(Batches.HOME_SLOT);
+    BatchChange.Creation.Builder creation = request.getChangeBatchBuilder().getCreateBuilder();
+    creation
+        .addBoundsBuilder()
+        .addSlots(Slots.createRange(0, Slots.COUNT))
+        .setCounter(client.cluster.nextCounter);
+    creation
+        .getDefinitionBuilder()
+        .setCancel(true)
+        .getFilterBuilder()
+        .addVariablesBuilder()
+        .setField(FilterCondition.Field.VARIABLE)
+        .setVariableName(name)
+        .setOperator(operator)
+        .addAllValues(List.of(values));
+    return request;
   }
 
   long getElementKey(long instanceKey, String elementId) {

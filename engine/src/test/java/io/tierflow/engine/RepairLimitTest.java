@@ -19,10 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
-import io.tierflow.protocol.Batches;
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Activation;
-import io.tierflow.protocol.schema.BatchChange;
 import io.tierflow.protocol.schema.ElementMove;
 import io.tierflow.protocol.schema.FilterCondition;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -116,15 +113,7 @@ class RepairLimitTest extends EngineFixture {
         IntStream.range(0, 100)
             .mapToObj(index -> "'field%d':'%s'".formatted(index, "x".repeat(1_000)))
             .collect(Collectors.joining(",", "{", "}"));
-    for (LeasedJob job : client.activateJobs("x")) {
-      Request.Builder request = client.startRequestForKey(key);
-      request
-          .getSetVariablesBuilder()
-          .setElementInstanceKey(job.getElementInstanceKey())
-          .setLocal(true)
-          .setVariables(TestClient.toJson(draft));
-      client.sendAndExpectOk(request);
-    }
+    setLocalVariablesOfJobs(key, draft);
     String added = createTask("added", createMappings("input y=" + addedExpression));
     long targetKey = repair.deployProcess(PROCESS, createModel("", createTask("x"), added));
     cluster.missProbability = 1;
@@ -140,29 +129,9 @@ class RepairLimitTest extends EngineFixture {
   @Test
   void batchFilterReadsLocalVariablesInFewRounds() {
     long key = startLoop(300, createTask("x"));
-    for (LeasedJob job : client.activateJobs("x")) {
-      Request.Builder request = client.startRequestForKey(key);
-      request
-          .getSetVariablesBuilder()
-          .setElementInstanceKey(job.getElementInstanceKey())
-          .setLocal(true)
-          .setVariables(TestClient.toJson("{'draft':'%s'}".formatted("x".repeat(1_000))));
-      client.sendAndExpectOk(request);
-    }
-    Request.Builder request = client.startRequest(Batches.HOME_SLOT);
-    BatchChange.Creation.Builder creation = request.getChangeBatchBuilder().getCreateBuilder();
-    creation
-        .addBoundsBuilder()
-        .addSlots(Slots.createRange(0, Slots.COUNT))
-        .setCounter(cluster.nextCounter);
-    creation
-        .getDefinitionBuilder()
-        .setCancel(true)
-        .getFilterBuilder()
-        .addVariablesBuilder()
-        .setField(FilterCondition.Field.VARIABLE)
-        .setVariableName("draft")
-        .setOperator(FilterCondition.Operator.IS_PRESENT);
+    setLocalVariablesOfJobs(key, "{'draft':'%s'}".formatted("x".repeat(1_000)));
+    Request.Builder request =
+        repair.createCancelBatchRequest("draft", FilterCondition.Operator.IS_PRESENT);
     cluster.missProbability = 1;
     cluster.statistics.resetCounters();
 
@@ -201,6 +170,18 @@ class RepairLimitTest extends EngineFixture {
         createNode("userTask", "x", createExtensions("<zeebe:userTask/>")),
         createTask("x", createMappings("input y=" + InstanceDriver.FAILING)),
         createCatch("x", createMessage("scan")));
+  }
+
+  private void setLocalVariablesOfJobs(long key, String variables) {
+    for (LeasedJob job : client.activateJobs("x")) {
+      Request.Builder request = client.startRequestForKey(key);
+      request
+          .getSetVariablesBuilder()
+          .setElementInstanceKey(job.getElementInstanceKey())
+          .setLocal(true)
+          .setVariables(TestClient.toJson(variables));
+      client.sendAndExpectOk(request);
+    }
   }
 
   private long startLoop(int itemCount, String... elements) {

@@ -206,12 +206,7 @@ class RetriedPublicationTest extends EngineFixture {
 
   @Test
   void startMessageIsNotAcknowledgedIfALaterOneHasStartedInstead() {
-    String start = createNode("startEvent", "start", createMessage("scan"));
-    client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
-    messages.publishRange("k", 0, 1, TTL_MILLIS, 0);
-    Request.Builder retry = publishUnanswered(1, 0, "");
-    cluster.runFor(2 * TTL_MILLIS);
-    client.completeJob(client.activateJob("work"), "{}");
+    Request.Builder retry = expireUnansweredStartMessage();
     messages.publishRange("k", 2, 3, TTL_MILLIS, 0);
 
     assertIsNotAcknowledged(retry);
@@ -219,12 +214,7 @@ class RetriedPublicationTest extends EngineFixture {
 
   @Test
   void retriedStartMessageStartsAnInstance() {
-    String start = createNode("startEvent", "start", createMessage("scan"));
-    client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
-    messages.publishRange("k", 0, 1, TTL_MILLIS, 0);
-    Request.Builder retry = publishUnanswered(1, 0, "");
-    cluster.runFor(2 * TTL_MILLIS);
-    client.completeJob(client.activateJob("work"), "{}");
+    Request.Builder retry = expireUnansweredStartMessage();
 
     client.sendAndExpectOk(retry);
 
@@ -236,6 +226,17 @@ class RetriedPublicationTest extends EngineFixture {
     Request.Builder request = messages.createRequest("k", value, TTL_MILLIS, sizeBytes, id);
     client.sendAndExpectOk(request);
     return request.setIsRetry(true);
+  }
+
+  /** The message expires while an earlier instance runs, which then ends. Returns the retry. */
+  private Request.Builder expireUnansweredStartMessage() {
+    String start = createNode("startEvent", "start", createMessage("scan"));
+    client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
+    messages.publishRange("k", 0, 1, TTL_MILLIS, 0);
+    Request.Builder retry = publishUnanswered(1, 0, "");
+    cluster.runFor(2 * TTL_MILLIS);
+    client.completeJob(client.activateJob("work"), "{}");
+    return retry;
   }
 
   private Request.Builder publishWithIdempotencyKey() {

@@ -2,9 +2,8 @@ package io.tierflow.engine;
 
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
-import static io.tierflow.engine.Models.createExtensions;
 import static io.tierflow.engine.Models.createLoop;
-import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createLoopTask;
 import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.RepairClient.selectKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,26 +25,15 @@ class SkippedItemTest extends EngineFixture {
   void skippedItemWhoseMappingHasFailedReadsNoResultOfAnother(boolean isSequential) {
     String mapping = Models.createMappings("output cost=assert(offer, offer != null)");
     long key =
-        deployAndStart(
-            "{'items':[1,2]}",
-            connectItems(
-                START,
-                createNode(
-                    "serviceTask",
-                    "x",
-                    createExtensions(Models.createJobType("x"), mapping),
-                    createLoop(
-                        isSequential,
-                        "outputCollection='costs' outputElement='=[item, cost]'",
-                        "")),
-                createTask("after")));
+        startLoop(
+            createLoop(isSequential, "outputCollection='costs' outputElement='=[item, cost]'", ""),
+            mapping);
     List<LeasedJob> jobs = new ArrayList<>(client.activateJobs("x"));
     client.completeJob(jobs.getFirst(), "{'offer':7}");
     jobs.addAll(client.activateJobs("x"));
     client.completeJob(jobs.get(1), "{}");
 
-    long itemKey = client.getIncident(key).getElementInstanceKey();
-    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectKey(itemKey)));
+    skipFailedItem(key);
 
     assertThat(client.getVariables(key)).containsEntry("costs", "[[1,7],null]");
   }
@@ -53,23 +41,12 @@ class SkippedItemTest extends EngineFixture {
   @Test
   void skippedItemWhoseOutputElementHasFailedReadsNoResultOfAnother() {
     String output = "outputCollection='costs' outputElement='=[item, assert(cost, cost != null)]'";
-    long key =
-        deployAndStart(
-            "{'items':[1,2]}",
-            connectItems(
-                START,
-                createNode(
-                    "serviceTask",
-                    "x",
-                    createExtensions(Models.createJobType("x")),
-                    createLoop(false, output, "")),
-                createTask("after")));
+    long key = startLoop(createLoop(false, output, ""));
     List<LeasedJob> jobs = client.activateJobs("x");
     client.completeJob(jobs.get(0), "{}");
     client.completeJob(jobs.get(1), "{'cost':7}");
 
-    long itemKey = client.getIncident(key).getElementInstanceKey();
-    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectKey(itemKey)));
+    skipFailedItem(key);
 
     assertThat(client.getVariables(key)).containsEntry("costs", "[null,[2,7]]");
   }
@@ -78,13 +55,7 @@ class SkippedItemTest extends EngineFixture {
   void skippedItemWhoseCompletionConditionFailsHasNoOutput() {
     String loop =
         createLoop(false, "outputCollection='costs' outputElement='=[item, cost]'", "=cost > 9");
-    long key =
-        deployAndStart(
-            "{'items':[1,2]}",
-            connectItems(
-                START,
-                createNode("serviceTask", "x", createExtensions(Models.createJobType("x")), loop),
-                createTask("after")));
+    long key = startLoop(loop);
     List<LeasedJob> jobs = client.activateJobs("x");
 
     repair.modifyInstance(
@@ -92,5 +63,16 @@ class SkippedItemTest extends EngineFixture {
     client.completeJob(jobs.get(1), "{'cost':7}");
 
     assertThat(client.getVariables(key)).containsEntry("costs", "[null,[2,7]]");
+  }
+
+  private void skipFailedItem(long key) {
+    long itemKey = client.getIncident(key).getElementInstanceKey();
+    repair.modifyInstance(key, Modification.newBuilder().addSkips(selectKey(itemKey)));
+  }
+
+  private long startLoop(String loop, String... extensions) {
+    return deployAndStart(
+        "{'items':[1,2]}",
+        connectItems(START, createLoopTask("x", loop, extensions), createTask("after")));
   }
 }

@@ -10,8 +10,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.MetadataUtils;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.protocol.Slots;
@@ -90,14 +88,7 @@ class CallSheddingTest {
   }
 
   private static ClientServerSettings createSettingsWithToken() {
-    return new ClientServerSettings(
-        "127.0.0.1",
-        0,
-        0,
-        new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
-        null,
-        null,
-        List.of(),
+    return ServerFixture.createSettings(
         (_, authorization) ->
             new CallAccess(TOKEN.equals(authorization) ? Status.OK : Status.UNAUTHENTICATED, null),
         List.of(),

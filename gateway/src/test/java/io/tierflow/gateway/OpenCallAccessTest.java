@@ -17,8 +17,6 @@ import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.CallAccess;
 import io.tierflow.gateway.connections.CallRecorder;
 import io.tierflow.gateway.connections.ExpiringToken;
@@ -65,14 +63,7 @@ class OpenCallAccessTest implements CallRecorder {
   private final HttpClient httpClient = HttpClient.newHttpClient();
   private final ServerFixture fixture =
       new ServerFixture(
-          new ClientServerSettings(
-              "127.0.0.1",
-              0,
-              0,
-              new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
-              null,
-              null,
-              List.of(),
+          ServerFixture.createSettings(
               (_, token) -> createAccess(token),
               List.of(),
               call -> {

@@ -20,6 +20,7 @@ import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.schema.ControlResponse;
@@ -81,18 +82,7 @@ final class ServerFixture
   }
 
   ServerFixture(HttpRoute extraRoute) throws Exception {
-    this(
-        new ClientServerSettings(
-            "127.0.0.1",
-            0,
-            0,
-            new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
-            null,
-            null,
-            List.of(),
-            GrpcAuthorizer.ALLOW_ALL,
-            List.of(extraRoute),
-            _ -> null));
+    this(createSettings(GrpcAuthorizer.ALLOW_ALL, List.of(extraRoute), _ -> null));
   }
 
   ServerFixture(ClientServerSettings settings) throws Exception {
@@ -111,6 +101,22 @@ final class ServerFixture
             .channelType(EpollSocketChannel.class)
             .usePlaintext()
             .build();
+  }
+
+  /** Plaintext settings for free loopback ports, with one I/O thread. */
+  static ClientServerSettings createSettings(
+      GrpcAuthorizer authorizer, List<HttpRoute> extraRoutes, HttpFilter httpFilter) {
+    return new ClientServerSettings(
+        "127.0.0.1",
+        0,
+        0,
+        new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
+        null,
+        null,
+        List.of(),
+        authorizer,
+        extraRoutes,
+        httpFilter);
   }
 
   void joinCluster() {

@@ -134,12 +134,7 @@ class EventSimulationTest {
   void snapshotsCoverTheSlotsThatMoveMeanwhile() {
     Scenario scenario = new Scenario(6, 3, 1);
     CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
-    for (int slot = 0; slot < Slots.COUNT; slot += 256) {
-      scenario.createRegister(scenario.cluster.getMachine(0), slot);
-    }
-    scenario.submitOperation(
-        createChange(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED)));
-    scenario.submitOperation(createChange(HistorySettings.newBuilder().setLevel(Level.INSTANCES)));
+    createRegistersAndGap(scenario);
     long gapCheckpoint = scenario.cluster.getNewestMetadata().getCheckpoint();
     SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster, "sink", Duration.ZERO);
     scenario.cluster.waitUntil(
@@ -157,12 +152,7 @@ class EventSimulationTest {
   void snapshotsWaitWhileAFollowersDiskIsNearlyFull() {
     Scenario scenario = new Scenario(6, 3, 1);
     CommittedEvents committed = observeEvents(scenario, HistorySettings.newBuilder());
-    for (int slot = 0; slot < Slots.COUNT; slot += 256) {
-      scenario.createRegister(scenario.cluster.getMachine(0), slot);
-    }
-    scenario.submitOperation(
-        createChange(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED)));
-    scenario.submitOperation(createChange(HistorySettings.newBuilder().setLevel(Level.INSTANCES)));
+    createRegistersAndGap(scenario);
     var disk =
         scenario
             .cluster
@@ -499,6 +489,16 @@ class EventSimulationTest {
     scenario.submitOperation(createChange(change.setLevel(Level.ELEMENTS)));
     scenario.runForMillis(6_000);
     return committed;
+  }
+
+  /** Creates a register in every 256th slot, then turns the recording off and on again. */
+  private static void createRegistersAndGap(Scenario scenario) {
+    for (int slot = 0; slot < Slots.COUNT; slot += 256) {
+      scenario.createRegister(scenario.cluster.getMachine(0), slot);
+    }
+    scenario.submitOperation(
+        createChange(HistorySettings.newBuilder().setLevel(Level.LEVEL_UNSPECIFIED)));
+    scenario.submitOperation(createChange(HistorySettings.newBuilder().setLevel(Level.INSTANCES)));
   }
 
   private static ControlRequest.Builder createChange(HistorySettings.Builder settings) {

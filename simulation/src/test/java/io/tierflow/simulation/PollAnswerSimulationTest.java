@@ -201,11 +201,7 @@ class PollAnswerSimulationTest {
     scenario = new Scenario(1, 5, 2);
     scenario.disableRelays();
     Machine slowLeader = scenario.getLeader(2);
-    Machine gateway =
-        scenario.getFollowers(1).stream()
-            .filter(machine -> !machine.equals(slowLeader))
-            .findFirst()
-            .orElseThrow();
+    Machine gateway = findFollowerExcept(slowLeader);
     scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, 0));
     // The first poll holds the job while it waits for the other partition.
     scenario.network.addFilter((from, to, _) ->
@@ -234,11 +230,7 @@ class PollAnswerSimulationTest {
     scenario.disableRelays();
     recordElements();
     Machine slowLeader = scenario.getLeader(2);
-    Machine gateway =
-        scenario.getFollowers(1).stream()
-            .filter(machine -> !machine.equals(slowLeader))
-            .findFirst()
-            .orElseThrow();
+    Machine gateway = findFollowerExcept(slowLeader);
     scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, 0));
     scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, Slots.COUNT - 1));
     scenario.network.addFilter((from, to, envelope) ->
@@ -588,5 +580,12 @@ class PollAnswerSimulationTest {
       assertThat(scenario.callGateway(gateway, Request.newBuilder().setFailJob(failure)).isOk())
           .isTrue();
     }
+  }
+
+  private Machine findFollowerExcept(Machine excluded) {
+    return scenario.getFollowers(1).stream()
+        .filter(machine -> !machine.equals(excluded))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -46,9 +46,8 @@ class StandbyDamageTest {
     writeDamagedValue(2);
     standbyStore.failCalls(_ -> false);
     scenario.runForMillis(3_000);
-    archive.stopPrimary();
 
-    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+    failOverToStandby();
 
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
   }
@@ -59,10 +58,8 @@ class StandbyDamageTest {
     writeUnreadableValue(2, namePart);
     archive.backUpPrimary(BackupScenario.SETTINGS);
     scenario.runForMillis(30_000);
-    archive.stopPrimary();
 
-    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
-        .isEqualTo(1);
+    assertThat(failOverToStandby().getBaseNumber()).isEqualTo(1);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
@@ -87,9 +84,8 @@ class StandbyDamageTest {
     scenario.runForMillis(15_000);
     ArchiveTest.writeValues(archive, instanceKey, 2, 2);
     archive.waitForStandby(archive.waitForPoint());
-    archive.stopPrimary();
 
-    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber()).isZero();
+    assertThat(failOverToStandby().getBaseNumber()).isZero();
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
@@ -125,50 +121,40 @@ class StandbyDamageTest {
 
   @Test
   void failoverPassesAnObjectThatIsUnreadableAfterItsCheck() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    archive.waitForPoint();
+    writeDelayedValue(2);
     scenario.runForMillis(1_000);
     Set<String> names = Set.copyOf(standbyStore.getContents().keySet());
     standbyStore.failCalls(name -> name.endsWith("-log") && names.contains(name));
     archive.backUpPrimary(BackupScenario.SETTINGS);
     scenario.runForMillis(30_000);
-    archive.stopPrimary();
 
-    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
-        .isEqualTo(1);
+    assertThat(failOverToStandby().getBaseNumber()).isEqualTo(1);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
   /** Other partitions have passed the object, and no backup follows it. */
   @Test
   void failoverEndsIfAnObjectIsDamagedBetweenItsCheckAndItsLoad() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    archive.waitForPoint();
+    writeDelayedValue(2);
     archive.damageObject(ArchiveTest.LOG_OBJECTS);
     standbyStore.failCalls(_ -> false);
-    archive.stopPrimary();
 
-    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+    failOverToStandby();
 
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
   }
 
   @Test
   void failoverThatGoesBackKeepsALaterDeployment() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    archive.waitForPoint();
+    writeDelayedValue(2);
     scenario.runForMillis(1_000);
     archive.damageObject(ArchiveTest.LOG_OBJECTS);
     deployVersion();
     int deploymentCount = archive.waitForPoint().getDeploymentCount();
     scenario.runForMillis(1_000);
     standbyStore.failCalls(_ -> false);
-    archive.stopPrimary();
 
-    Restore restore = archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+    Restore restore = failOverToStandby();
 
     assertThat(restore.getDeploymentCount()).isEqualTo(deploymentCount - 1);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
@@ -181,9 +167,8 @@ class StandbyDamageTest {
     damageCheckedValue(2);
     archive.setSchedule(BackupSchedule.newBuilder());
     archive.backUpPrimary(BackupScenario.SETTINGS.toBuilder().setKeepCount(1).build());
-    archive.stopPrimary();
 
-    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+    failOverToStandby();
 
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
@@ -238,9 +223,8 @@ class StandbyDamageTest {
   @ExpectedFailure(message = "a promotion ends")
   void failoverEndsAlthoughAnObjectStaysUnreadable() {
     writeUnreadableValue(2, "-log");
-    archive.stopPrimary();
 
-    archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
+    failOverToStandby();
   }
 
   @Test
@@ -282,13 +266,7 @@ class StandbyDamageTest {
 
   @Test
   void plannedSwitchPassesALogThatExpiresAfterItsCheck() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    scenario.runForMillis(500);
-    archive.startPromotion(Standby.Promotion.PLANNED);
-    scenario.cluster.waitUntil(
-        "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
-    archive.backUpPrimary(KEEP_ONE);
+    backUpDuringDelayedSwitch();
     // A primary of 0.4.0, or an expiry that began before the fence, deletes these records.
     archive.callStore(_ -> {
       List<Long> sequences = archive.getFiles().listSequences();
@@ -308,13 +286,7 @@ class StandbyDamageTest {
 
   @Test
   void fencedPrimaryKeepsTheLogThatItsSuccessorIsLoading() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    scenario.runForMillis(500);
-    archive.startPromotion(Standby.Promotion.PLANNED);
-    scenario.cluster.waitUntil(
-        "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
-    archive.backUpPrimary(KEEP_ONE);
+    backUpDuringDelayedSwitch();
     scenario.runForMillis(2_000);
     standbyStore.failCalls(_ -> false);
 
@@ -324,26 +296,20 @@ class StandbyDamageTest {
 
   @Test
   void standbyReloadsABackupThatADeploymentHasFollowed() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    archive.waitForPoint();
+    writeDelayedValue(2);
     archive.backUpPrimary(KEEP_ONE);
     deployVersion();
     archive.waitForPoint();
     standbyStore.failCalls(_ -> false);
     scenario.runForMillis(3_000);
-    archive.stopPrimary();
 
-    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber())
-        .isEqualTo(1);
+    assertThat(failOverToStandby().getBaseNumber()).isEqualTo(1);
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(2);
   }
 
   @Test
   void standbyKeepsItsStateWhileOnlyItsPartitionsCannotReachTheStore() {
-    delayPartitions();
-    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
-    archive.waitForPoint();
+    writeDelayedValue(2);
     archive.backUpPrimary(BackupScenario.SETTINGS);
 
     scenario.runForMillis(30_000);
@@ -374,9 +340,8 @@ class StandbyDamageTest {
     archive.damageObject(name -> name.endsWith("-base"));
     standbyStore.failCalls(_ -> false);
     scenario.runForMillis(25_000);
-    archive.stopPrimary();
 
-    assertThat(archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED).getBaseNumber()).isZero();
+    assertThat(failOverToStandby().getBaseNumber()).isZero();
     assertThat(readValue(archive.backups, instanceKey)).isEqualTo(1);
   }
 
@@ -409,10 +374,25 @@ class StandbyDamageTest {
     standbyStore.failCalls(name -> name.contains(namePart) && names.contains(name));
   }
 
-  private void damageCheckedValue(int value) {
+  private void writeDelayedValue(int value) {
     delayPartitions();
     ArchiveTest.writeValues(archive, instanceKey, value, value);
     archive.waitForPoint();
+  }
+
+  /** Writes the value 2, starts a planned switch, and backs up the primary after its last cut. */
+  private void backUpDuringDelayedSwitch() {
+    delayPartitions();
+    ArchiveTest.writeValues(archive, instanceKey, 2, 2);
+    scenario.runForMillis(500);
+    archive.startPromotion(Standby.Promotion.PLANNED);
+    scenario.cluster.waitUntil(
+        "the last cut", () -> archive.getChain().getIsComplete(), Scenario.TIMEOUT);
+    archive.backUpPrimary(KEEP_ONE);
+  }
+
+  private void damageCheckedValue(int value) {
+    writeDelayedValue(value);
     scenario.runForMillis(1_000);
     archive.damageObject(ArchiveTest.LOG_OBJECTS);
     standbyStore.failCalls(_ -> false);
@@ -424,6 +404,11 @@ class StandbyDamageTest {
     ArchiveTest.writeValues(archive, instanceKey, value, value);
     archive.waitForPoint();
     archive.damageObject(ArchiveTest.LOG_OBJECTS);
+  }
+
+  private Restore failOverToStandby() {
+    archive.stopPrimary();
+    return archive.promoteStandby(Standby.Promotion.PRIMARY_STOPPED);
   }
 
   private void deployVersion() {

@@ -25,7 +25,7 @@ final class ElectingGroups {
   /** The nodes are in three zones. */
   ElectingGroups(long seed, int nodeCount, int partitionCount) {
     random = new SplittableRandom(seed);
-    state = createState(nodeCount, partitionCount);
+    state = createState(nodeCount, partitionCount, true);
     electLeaders();
   }
 
@@ -87,14 +87,14 @@ final class ElectingGroups {
         listLeaderIds().stream().collect(groupingBy(id -> id, counting())).values());
   }
 
-  private static ClusterState createState(int nodeCount, int partitionCount) {
+  static ClusterState createState(int nodeCount, int partitionCount, boolean hasZones) {
     List<Member> members =
         IntStream.range(0, nodeCount)
             .mapToObj(id ->
                 Member.newBuilder()
                     .setNodeId(id)
                     .setDiskId(id + 1)
-                    .setZone("zone-" + id % 3)
+                    .setZone(hasZones ? "zone-" + id % 3 : "")
                     .build())
             .toList();
     return new ClusterState(Genesis.createMetadata(members, partitionCount, 3));

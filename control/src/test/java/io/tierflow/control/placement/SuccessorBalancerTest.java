@@ -1,5 +1,6 @@
 package io.tierflow.control.placement;
 
+import static io.tierflow.control.placement.ElectingGroups.createState;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,6 @@ import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.Group;
-import io.tierflow.protocol.schema.Member;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -69,18 +69,5 @@ class SuccessorBalancerTest {
                 .findFirst()
                 .orElseThrow())
         .toList();
-  }
-
-  private static ClusterState createState(int nodeCount, int partitionCount, boolean hasZones) {
-    List<Member> members =
-        IntStream.range(0, nodeCount)
-            .mapToObj(id ->
-                Member.newBuilder()
-                    .setNodeId(id)
-                    .setDiskId(id + 1)
-                    .setZone(hasZones ? "zone-" + id % 3 : "")
-                    .build())
-            .toList();
-    return new ClusterState(Genesis.createMetadata(members, partitionCount, 3));
   }
 }
