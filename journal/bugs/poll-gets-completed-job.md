@@ -1,4 +1,4 @@
-# A poll got a job whose completion preceded it
+# A poll got a job whose completion preceded it (open)
 
 **Found by** an independent record of calls, once in 11,853 instances under cuts. 0.4.0 has it too.
 
@@ -13,10 +13,11 @@
 | Confirm every lease | Not built: a round trip and a command for each job |
 | Confirm a push that may be older than its poll | Not built. Under load, most polls are younger than one commit |
 | Store in the job that it has timed out | It would outlast a change of leader, but needs a new stored field |
-| **The leader remembers the jobs that have timed out, and asks for the report of those** | Chosen. It needs no new field, and a gateway of 0.4.0 obeys it. No poll of the same run gets such a job |
+| The leader remembers the jobs that have timed out, and asks for the report of those | Built in a4a19405d, and undone. The script's 21 stale deliveries became 0, for one more commit per such job |
 
-**Cost.** One more commit before each delivery of a job that has timed out. A poll whose only job has ended meanwhile fails with `UNAVAILABLE`. The keys take up to 1 MB per partition.
+**Why it was undone.** The next tester found that it starved those jobs. A poll waits only a tenth of the job timeout for unconfirmed jobs once it has ready ones, and then returns them.
+Behind a link of 250 ms, with a timeout of 2 s, the three oldest jobs came after 1,500 newer ones, or not within 30 s. That is worse than a stale delivery, whose result is refused and which a worker must tolerate anyway.
 
-**Open.** A job that has not timed out is not confirmed, so it remains for a client that completes a job with a key from a query, or after failing it. It also remains if the leader has changed, or 16,384 other jobs of the partition have timed out, between the timeout and the next lease.
+**Not tried.** Applying that wait only to other partitions' jobs. By reading, instances of the level `elements` among those of a lower one can starve in the same way.
 
-**Tests.** `LateCompletionSimulationTest`, whose `pollGetsNoNewJobWhoseCompletionPrecedesIt` is expected to fail.
+**Tests.** `LateCompletionSimulationTest.pollGetsNoTimedOutJobWhoseCompletionPrecedesIt` and `pollGetsNoNewJobWhoseCompletionPrecedesIt` are expected to fail.

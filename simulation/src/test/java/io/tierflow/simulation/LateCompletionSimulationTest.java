@@ -56,6 +56,7 @@ class LateCompletionSimulationTest {
   }
 
   @Test
+  @ExpectedFailure(message = JOBS)
   void pollGetsNoTimedOutJobWhoseCompletionPrecedesIt() {
     long jobKey = pushTimedOutJob();
     completeJob(jobKey);

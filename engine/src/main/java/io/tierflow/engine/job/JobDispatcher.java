@@ -100,21 +100,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     return queue == null ? null : queue.selectConsumer(reserved);
   }
 
-  /** Applies at once, since the same transaction may lease the job again. */
-  public void recordTimeout(long jobKey) {
-    pushedJobs.recordTimeout(jobKey);
-  }
-
-  /**
-   * Spends one credit and pushes the job once {@code transaction} has succeeded. A late result can
-   * end a timed-out job during its push, which may then meet a poll that began after that result.
-   * The report of its worker makes the gateway confirm the lease first.
-   */
+  /** Spends one credit and pushes the job once {@code transaction} has succeeded. */
   public void pushJob(
       Transaction transaction, JobConsumer consumer, LeasedJob.Builder job, InstanceRef instance) {
-    if (pushedJobs.hasTimedOut(job.getLease().getJobKey())) {
-      job.setRecordsWorker(true);
-    }
     job.setTimeOffsetMillis(host.getTimeOffsetMillis(transaction.getSlot()));
     transaction.runAfterSuccess(() -> {
       pushedJobs.addJob(job.getLease(), instance, consumer.registration);

@@ -4,9 +4,7 @@ import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Lease;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The live leases that this engine has pushed most recently. */
@@ -18,20 +16,6 @@ final class PushedJobs {
       Lease lease, @Nullable InstanceRef instance, GatewayRegistration registration) {}
 
   private final SequencedMap<Long, PushedJob> jobsByKey = new LinkedHashMap<>();
-
-  /** The jobs that have timed out most recently. Their former workers may still send a result. */
-  private final SequencedSet<Long> timedOutJobKeys = new LinkedHashSet<>();
-
-  void recordTimeout(long jobKey) {
-    timedOutJobKeys.addLast(jobKey);
-    if (timedOutJobKeys.size() > MAX_COUNT) {
-      timedOutJobKeys.removeFirst();
-    }
-  }
-
-  boolean hasTimedOut(long jobKey) {
-    return !timedOutJobKeys.isEmpty() && timedOutJobKeys.contains(jobKey);
-  }
 
   void addJob(Lease lease, InstanceRef instance, GatewayRegistration registration) {
     jobsByKey.putLast(lease.getJobKey(), new PushedJob(lease, instance, registration));

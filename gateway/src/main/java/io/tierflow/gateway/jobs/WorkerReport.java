@@ -14,9 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a worker's name in the jobs that have events or have timed out, before the worker gets
- * them. Only this gateway knows the name, and the result can pass another one. The answer also
- * confirms the lease. See journal/event-log.md.
+ * Stores a worker's name in the jobs that have events, before the worker gets them. Only this
+ * gateway knows the name, and the result can pass another one. See journal/event-log.md.
  */
 final class WorkerReport {
   static final long MAX_TIMEOUT_MILLIS = 10_000;

@@ -209,7 +209,6 @@ public final class Jobs {
       moveLease(element, lease, remainingMillis);
     } else {
       execution.getEventRecorder().recordJob(element, Job.State.TIMED_OUT);
-      execution.getServices().jobDispatcher().recordTimeout(element.getKey());
       // It queues behind the others, or a job that always times out would keep them waiting.
       activateJob(element);
     }
