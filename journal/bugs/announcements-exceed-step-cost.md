@@ -16,6 +16,6 @@
 **Cost.** A step that starts timers, and a trial, can each take one more step's limit, about 50 ms. A timer's start with keys to announce allocates three small objects.
 
 **Open.** A trial still ends after 1,500 simple steps, or when its expressions together exceed that and one step's limit.
-A timer whose keys exceed the limit keeps its trial's branch when only a variable of a condition changes, because nothing stored marks such a timer. `changedRouteAmongKeysBeyondTheLimitIsAnnounced` is expected to fail.
+A timer whose keys exceed the limit keeps its trial's branch when only a variable of a condition changes, because nothing stored marks such a timer. `changedRouteAmongKeysBeyondTheLimitIsAnnounced` is expected to fail, as is `loopEvaluatesNoKeyBehindATimerThatEndsInItsRound` for the slow loop.
 
 **Tests.** `AnnouncementCostTest`.

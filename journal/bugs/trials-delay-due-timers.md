@@ -6,7 +6,8 @@
 
 **Cause.** A trial was an entry of the due-time index that was due at once. Timers run in that index's order, and a signal waits for all of its due entries.
 
-**Fix.** Trials run from a queue of their own on the heap. The entry remains for a trial that this queue loses, and is due after half of its timer's remaining time.
+**Fix.** Trials run from a queue of their own on the heap. The entry remains for a trial that this queue loses, and is due within a second. It then only queues the trial again, and moves to half of the timer's remaining time, until the last 10 s.
+At first it was due only at that half. A tester saw by reading that any change of leader could then leave a wait unannounced for days.
 The script's timers now fire within 0.4 s, and its broadcast takes 0.1 s.
 My first version made the entry due at once if its instance had deferred steps, and a second test showed the bug again with 3,000 items of one instance. Such a trial is now held, and then queued again.
 
@@ -16,8 +17,7 @@ My first version made the entry due at once if its instance had deferred steps, 
 | Postpone trials by the pauses of costly steps | Not built. A trial's cost is known only afterwards, and trials just below that threshold would keep the bug |
 | **A separate queue** | Chosen |
 
-**Cost.** A trial that is pending at a change of leader or a move of its slot, or beyond 100,000 in a partition, announces its waits only after half of the remaining time. If its instance ends first, its entry stays until then.
-Many such entries can become due together, and then delay timers as before.
+**Cost.** A trial that has been pending for over a second at a change of leader or a move of its slot, or beyond 100,000 in a partition, announces its waits only after half of the remaining time. If its instance ends first, its entry stays until then.
 Trials still take no pauses: a backlog uses the event loop's spare time, 16 at a time between other work.
 
-**Tests.** `AnnouncedWaitTest.backlogOfTrialsDelaysNoTimer` and `trialThatARestartHasLostRunsAfterHalfOfTheWait`.
+**Tests.** `AnnouncedWaitTest.backlogOfTrialsDelaysNoTimer` and `trialThatARestartHasLostRunsAfterASecond`.

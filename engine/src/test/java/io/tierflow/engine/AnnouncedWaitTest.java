@@ -189,12 +189,13 @@ class AnnouncedWaitTest extends AnnouncementFixture {
     String distant = createCatch("delay", createTimer("timeDuration", "P30D"));
     client.deployResource(
         createProcess("distant", connectItems(START, distant, SET_KEY, WAIT, RECEIVED)));
-    long key = deployAndStart("{}", connectItems(START, DELAY, RECEIVED));
+    String near = createCatch("delay", createTimer("timeDuration", "PT0.2S"));
+    long key = deployAndStart("{}", connectItems(START, near, RECEIVED));
     cluster.pauseTasks();
     for (int index = 0; index < 1_000; index++) {
       client.createInstance("distant", "k", "{'key':'k'}");
     }
-    cluster.nowMillis += 10_000;
+    cluster.nowMillis += 200;
 
     for (int round = 0; round < 10; round++) {
       cluster.advanceTime(MemoryCluster.TICK_MILLIS);
@@ -207,14 +208,17 @@ class AnnouncedWaitTest extends AnnouncementFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
   }
 
-  @Test
-  void trialThatARestartHasLostRunsAfterHalfOfTheWait() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 3_600})
+  void trialThatARestartHasLostRunsAfterASecond(int waitSeconds) {
     cluster.pauseTasks();
-    deployAndStart("{'key':'k'}", createComputingModel("script"));
+    deployAndStart(
+        "{'key':'k'}", createComputingModel("script").replace("PT10S", "PT" + waitSeconds + "S"));
     cluster.restartPartition(0);
     cluster.restartPartition(1);
     cluster.resumeTasks();
-    cluster.runFor(5_100);
+    cluster.runFor(1_100);
+    cluster.nowMillis += (waitSeconds - 10) * 1_000L;
 
     publishDuringOutage();
 

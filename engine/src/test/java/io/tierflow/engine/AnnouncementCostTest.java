@@ -58,19 +58,7 @@ class AnnouncementCostTest extends AnnouncementFixture {
     cluster.cycleWorkLimit = 30_000;
     cluster.restartPartition(0);
     cluster.restartPartition(1);
-    String body =
-        connectItems(
-                START,
-                createNode("exclusiveGateway", "loop"),
-                "=n < 1100",
-                createSubProcess("round", createScript("count", "n", "=n + 1")),
-                "loop")
-            + connectItems("loop", "=n = 1100", createTask("done"))
-            + connectItems(createBoundary("late", "round", true, TIMER), WAIT);
-    client.deployResource(
-        createProcess(PROCESS, body)
-            .replaceFirst(
-                "correlationKey='=key'", "correlationKey='=count(for i in 1..200 return i)'"));
+    client.deployResource(createLoopModel(1_100, "=count(for i in 1..200 return i)"));
 
     client.createInstance(PROCESS, "k", "{'n':0}");
 
@@ -79,7 +67,8 @@ class AnnouncementCostTest extends AnnouncementFixture {
 
   @Test
   void trialsThatWaitForTheStepsOfTheirInstanceDelayNoTimer() {
-    long key = deployAndStart("{}", connectItems(START, DELAY, RECEIVED));
+    String near = createCatch("delay", createTimer("timeDuration", "PT0.2S"));
+    long key = deployAndStart("{}", connectItems(START, near, RECEIVED));
     String distant = createCatch("delay", createTimer("timeDuration", "P30D"));
     String item = connectItems(createNode("startEvent", "itemStart"), distant, SET_KEY, WAIT);
     String each = createNode("subProcess", "each", Models.createLoop(false, "", ""), item);
@@ -91,7 +80,6 @@ class AnnouncementCostTest extends AnnouncementFixture {
     for (int round = 0; round < 400 && !cluster.responses.containsKey(callId); round++) {
       cluster.runPausedTasksOnce();
     }
-    cluster.nowMillis += 10_000;
 
     for (int round = 0; round < 10; round++) {
       cluster.runPausedTasksOnce();
@@ -100,12 +88,42 @@ class AnnouncementCostTest extends AnnouncementFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
     assertThat(cluster.partitions)
         .as("no due entry is unfinished, which would also delay signals")
-        .allMatch(partition -> partition.engine.getPurgeBoundMillis() > cluster.nowMillis - 5_000);
+        .allMatch(partition -> partition.engine.getPurgeBoundMillis() > cluster.nowMillis - 100);
     cluster.resumeTasks();
     cluster.runFor(1_000);
     assertThat(cluster.countRecords().get(RecordKind.DUE_TASK))
         .as("entries of 2,000 timers, after their trials")
         .isLessThan(2_010);
+  }
+
+  @Test
+  @ExpectedFailure(message = "time for rounds whose timers never outlast them")
+  void loopEvaluatesNoKeyBehindATimerThatEndsInItsRound() {
+    assertThat(measureLoop("=if %s then key else null".formatted(COSTLY_CONDITION)))
+        .as("time for rounds whose timers never outlast them")
+        .isLessThan(measureLoop("=key") + 200);
+  }
+
+  /** Costly steps are followed by pauses, so the virtual time shows their work. */
+  private long measureLoop(String keyExpression) {
+    client.deployResource(createLoopModel(10, keyExpression));
+    long startMillis = cluster.nowMillis;
+    client.createInstance(PROCESS, "k", "{'n':0,'key':'remote'}");
+    return cluster.nowMillis - startMillis;
+  }
+
+  private static String createLoopModel(int roundCount, String keyExpression) {
+    String body =
+        connectItems(
+                START,
+                createNode("exclusiveGateway", "loop"),
+                "=n < " + roundCount,
+                createSubProcess("round", createScript("count", "n", "=n + 1")),
+                "loop")
+            + connectItems("loop", "=n = " + roundCount, createTask("done"))
+            + connectItems(createBoundary("late", "round", true, TIMER), WAIT);
+    return createProcess(PROCESS, body)
+        .replaceFirst("correlationKey='=key'", "correlationKey='" + keyExpression + "'");
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.TimerId;
+import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.Channel;
@@ -118,6 +119,10 @@ public final class DueTaskRunner {
     int eventIndex = (int) task.getIndex();
     Instance instance = execution.getState().findInstance(owner.getInstance());
     Transaction transaction = execution.getTransaction();
+    if (DueIndex.getDueMillis(key) <= execution.getTimeMillis() && tryPostponeTrial(task)) {
+      transaction.delete(key);
+      return;
+    }
     if (instance != null && execution.getInterpreter().hasDeferredSteps(instance)) {
       if (DueIndex.getDueMillis(key) > execution.getTimeMillis()) {
         execution
@@ -142,6 +147,15 @@ public final class DueTaskRunner {
     runOnLiveElement(
         owner,
         element -> new AnnouncedWaits(execution).replaceAnnouncements(element, eventIndex, waits));
+  }
+
+  private boolean tryPostponeTrial(DueTask task) {
+    Element owner = execution.getState().findElement(task.getTimerTrial());
+    if (owner == null || !owner.isLive()) {
+      return false;
+    }
+    TimerRecord timer = AnnouncedWaits.findTimer(owner, (int) task.getIndex());
+    return timer != null && execution.getDueTasks().tryPostponeTrial(owner, timer);
   }
 
   private static EngineHost.Task createQueueingTask(TransactionExecutor executor, ByteString key) {

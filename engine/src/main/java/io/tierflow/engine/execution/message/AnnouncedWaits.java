@@ -304,7 +304,7 @@ public final class AnnouncedWaits {
     return true;
   }
 
-  static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
+  public static @Nullable TimerRecord findTimer(Element owner, int eventIndex) {
     return owner.getDetails().getTimersList().stream()
         .filter(timer -> timer.getEventIndex() == eventIndex)
         .findFirst()
