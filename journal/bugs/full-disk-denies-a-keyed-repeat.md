@@ -10,4 +10,4 @@
 
 **Open.** The repeat gets its stored result only once the disk has space. Passing all keyed calls would let them fill the disk, and a refusal after the lookup, in the engine, was not built.
 
-**Test.** `FiniteDiskTest.keyedPollsAreRefusedBeforeTheirFirstWriteAndOnlyBesideRefusedResults` checks the message. `keyedRepeatGetsItsResultOnAnExhaustedDisk` is expected to fail.
+**Test.** `FiniteDiskTest.keyedPollsAreRefusedBeforeTheirFirstWrite` checks the message. `keyedRepeatGetsItsResultOnAnExhaustedDisk` is expected to fail.

@@ -6,11 +6,13 @@
 
 **Cause.** Such a poll stores its answer for an hour. The completions were refused, so each job was stored again after each timeout.
 
-**Fix.** [Small results pass](exhausted-disk-stops-small-results.md), so such jobs end. Once a partition has refused a large result, it refuses a poll's claim, which precedes all of the poll's writes, until the disk has space.
+**Fix.** [Small results pass](exhausted-disk-stops-small-results.md), so such jobs end. The partition refuses a poll's claim, which precedes all of the poll's writes, until the disk has space.
 
 **Failed first.** The command that stores the answer was refused if it exceeded 1 KiB. Workers then got no job, and each refused poll had already written its leases and their returns.
 That used 108 of 200 MiB, which we took for a bound. A second independent test ended the node with 100 MiB free, after about 3,300 refused polls.
 
-**Cost.** After one refused result, the partition's keyed polls wait for space. Without one they store their answers as in 0.4.0, so a large backlog can still fill the disk.
+**Failed second.** A partition refused claims only after it had refused a large result. But a poll's answer is stored in the partition of its key, not in that of its jobs, and a third test ended the node again after 55 s.
 
-**Test.** `FiniteDiskTest.keyedPollsAreRefusedBeforeTheirFirstWriteAndOnlyBesideRefusedResults`.
+**Cost.** Keyed polls wait for space even if all results are small, where 0.4.0 completed those jobs. Polls without a key continue.
+
+**Test.** `FiniteDiskTest.keyedPollsAreRefusedBeforeTheirFirstWrite`. `keyedPollContinuesWhileNoResultIsRefused` is expected to fail.

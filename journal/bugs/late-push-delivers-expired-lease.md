@@ -9,7 +9,9 @@
 **Fix.** For leases it also keeps the largest offset of all samples, and lowers it only as far as a round trip proves. If the partition's time has gone back, the return of a lease is such a round trip.
 That bound counts 100 ms less, since it can be ahead by a round trip, and timeouts of a few milliseconds must work.
 
-**Cost.** A comparison per response. After a backward step of a partition's time, a gateway without other calls returns its first jobs once.
+**A bug of that fix.** After a correction of all clocks, an idle gateway took its first jobs for expired, and a tester's poll got "no jobs". I had counted that return as a mere cost. The bound now falls by the growth of the slots' offsets.
+
+**Cost.** A comparison per response, and a pass over the slots when their offsets change.
 
 **Remainder.** A lease can still be delivered up to 100 ms after its deadline, or by the whole delay at a node that has never had an undelayed response of that partition.
 

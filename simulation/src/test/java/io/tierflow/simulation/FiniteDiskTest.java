@@ -181,19 +181,14 @@ class FiniteDiskTest {
 
   /** A claim that gets {@code NOT_FOUND} has found no stored result, and permits the poll. */
   @Test
-  void keyedPollsAreRefusedBeforeTheirFirstWriteAndOnlyBesideRefusedResults() {
+  void keyedPollsAreRefusedBeforeTheirFirstWrite() {
     Scenario scenario = new Scenario(1, 3, 1);
-    long jobKey = createJob(scenario);
-    SimulatedStateStorage state = scenario.getLeader(1).getDisk().getState();
-    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 4);
-    announceDisks(scenario);
-    StorePollResult.Builder claim =
-        StorePollResult.newBuilder().setClaim(PollClaim.newBuilder().setDurationMillis(10_000));
+    StorePollResult.Builder claim = createClaim();
     StorePollResult.Builder answer = StorePollResult.newBuilder();
     answer.getResultBuilder().addJobsBuilder().setVariables(ByteString.copyFrom(new byte[2_000]));
 
     assertThat(submitPollCommand(scenario, "a", claim).outcome()).isEqualTo(Outcome.NOT_FOUND);
-    assertThat(completeJob(scenario, jobKey)).isEqualTo(Outcome.OVERLOADED);
+    SimulatedStateStorage state = exhaustLeadersDisk(scenario);
     assertThat(submitPollCommand(scenario, "a", answer).outcome()).isEqualTo(Outcome.OK);
     CallResult refusal = submitPollCommand(scenario, "b", claim);
     assertThat(refusal.outcome()).isEqualTo(Outcome.OVERLOADED);
@@ -207,14 +202,23 @@ class FiniteDiskTest {
   }
 
   @Test
+  @ExpectedFailure(message = "outcome of a claim beside no refused result")
+  void keyedPollContinuesWhileNoResultIsRefused() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    exhaustLeadersDisk(scenario);
+
+    assertThat(submitPollCommand(scenario, "a", createClaim()).outcome())
+        .as("outcome of a claim beside no refused result")
+        .isEqualTo(Outcome.NOT_FOUND);
+  }
+
+  @Test
   @ExpectedFailure(message = "outcome of the repeat")
   void keyedRepeatGetsItsResultOnAnExhaustedDisk() {
     Scenario scenario = new Scenario(1, 3, 1);
     Request update = Requests.addressToSlot(Padding.setVariable(scenario.createRegister(), 1));
     assertThat(submitWithKey(scenario, "a", update).outcome()).isEqualTo(Outcome.OK);
-    SimulatedStateStorage state = scenario.getLeader(1).getDisk().getState();
-    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 4);
-    announceDisks(scenario);
+    exhaustLeadersDisk(scenario);
 
     assertThat(submitWithKey(scenario, "a", update).outcome())
         .as("outcome of the repeat")
@@ -234,6 +238,17 @@ class FiniteDiskTest {
     assertThat(completeJob(scenario, jobKey, 2_000))
         .as("outcome of a result that fits")
         .isEqualTo(Outcome.OK);
+  }
+
+  private static StorePollResult.Builder createClaim() {
+    return StorePollResult.newBuilder().setClaim(PollClaim.newBuilder().setDurationMillis(10_000));
+  }
+
+  private static SimulatedStateStorage exhaustLeadersDisk(Scenario scenario) {
+    SimulatedStateStorage state = scenario.getLeader(1).getDisk().getState();
+    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 4);
+    announceDisks(scenario);
+    return state;
   }
 
   /** Returns the keys of the jobs whose completion was refused. */

@@ -3,9 +3,11 @@ package io.tierflow.gateway.routing;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.TimeOffsetRange;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Estimates the time of a partition's slots from the samples in responses and the monotonic clock.
@@ -30,8 +32,12 @@ public final class PartitionClock {
 
   void addSample(long partitionTimeMillis, List<TimeOffsetRange> offsetRanges, long nowNanos) {
     if (!offsetRanges.equals(slotOffsets.ranges())) {
-      // The calendar time may have gone back.
-      slotOffsets = new TimeOffsets(offsetRanges);
+      // The calendar time may have gone back, by as much as a slot's offset has grown.
+      TimeOffsets newOffsets = new TimeOffsets(offsetRanges);
+      if (hasSample()) {
+        maxOffsetMillis -= computeMaxGrowthMillis(newOffsets);
+      }
+      slotOffsets = newOffsets;
       currentOffsetMillis = NO_OFFSET;
       previousOffsetMillis = NO_OFFSET;
     }
@@ -64,6 +70,12 @@ public final class PartitionClock {
     return Math.max(
         getMillis(nowNanos),
         maxOffsetMillis - MAX_OFFSET_TOLERANCE_MILLIS + NANOSECONDS.toMillis(nowNanos));
+  }
+
+  private long computeMaxGrowthMillis(TimeOffsets newOffsets) {
+    return IntStream.range(0, Slots.COUNT)
+        .mapToLong(slot -> newOffsets.getOffsetMillis(slot) - slotOffsets.getOffsetMillis(slot))
+        .reduce(0, Math::max);
   }
 
   public boolean hasSample() {

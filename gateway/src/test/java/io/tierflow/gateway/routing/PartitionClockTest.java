@@ -3,6 +3,8 @@ package io.tierflow.gateway.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.protocol.schema.TimeOffsetRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,16 @@ class PartitionClockTest {
     exchangeMessages(2_000, OFFSET_MILLIS - 60_000, 0, List.of());
 
     assertThat(getOffsetMillis(2_000)).isEqualTo(OFFSET_MILLIS - 60_000);
+  }
+
+  @Test
+  void correctionOfTheClocksNeedsNoRoundTrip() {
+    exchangeMessages(0, OFFSET_MILLIS, 0, List.of());
+    TimeOffset offset = TimeOffset.newBuilder().setMillis(60_000).build();
+
+    clock.addSample(OFFSET_MILLIS - 60_000, TimeOffsets.computeOffsets(_ -> offset).ranges(), 0);
+
+    assertThat(getOffsetMillis(0)).isEqualTo(OFFSET_MILLIS - 60_000);
   }
 
   private void exchangeMessages(

@@ -50,12 +50,6 @@ public final class RequestIntake {
   private final Engine engine;
   private final SlotLoadCounter loadCounter;
 
-  /**
-   * A job whose result is refused returns after each timeout, and each poll with an idempotency key
-   * would store it again for an hour.
-   */
-  private boolean hasRefusedResult;
-
   public RequestIntake(PartitionState state, Engine engine, SlotLoadCounter loadCounter) {
     this.state = state;
     this.engine = engine;
@@ -175,24 +169,17 @@ public final class RequestIntake {
           THROW_ERROR,
           SET_VARIABLES,
           COMPLETE_USER_TASK,
-          MODIFY_INSTANCE -> {
-        boolean isRefused =
-            checkDiskExhausted() && request.getSerializedSize() > MAX_SMALL_RESULT_BYTES;
-        hasRefusedResult |= isRefused;
-        yield isRefused;
-      }
-      // The claim precedes all of a poll's writes.
-      case STORE_POLL_RESULT ->
-          request.getStorePollResult().hasClaim() && checkDiskExhausted() && hasRefusedResult;
+          MODIFY_INSTANCE ->
+          hasExhaustedDisk() && request.getSerializedSize() > MAX_SMALL_RESULT_BYTES;
+      // The claim precedes all of a poll's writes. Its answer can hold any partition's jobs, which
+      // return after each timeout while their results are refused.
+      case STORE_POLL_RESULT -> request.getStorePollResult().hasClaim() && hasExhaustedDisk();
       default -> false;
     };
   }
 
-  /** Ends {@link #hasRefusedResult} if the disks have their working space again. */
-  private boolean checkDiskExhausted() {
-    boolean isExhausted = state.environment.hasExhaustedDisk(state.getPartitionId());
-    hasRefusedResult &= isExhausted;
-    return isExhausted;
+  private boolean hasExhaustedDisk() {
+    return state.environment.hasExhaustedDisk(state.getPartitionId());
   }
 
   private boolean exceedsQueueShare(int percent) {
