@@ -20,3 +20,5 @@
 **Cost.** Such a transaction does those reads and a full budget of deliveries. No other changes.
 
 **Test.** `SharedKeyProgressTest`.
+
+**Open.** A later test put 200 processes with 30 names on one key. They all advance, in order, but took minutes with a small heap and only C1, and about 40 s with the defaults; 0.4.0 needs about 20 s. Each command reads the heads of all processes. Nothing was built. It has no expected failure: the count of reads per delivery does not show it, with 612 per instance for 200 processes and 728 for 10.

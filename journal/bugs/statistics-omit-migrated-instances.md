@@ -10,4 +10,4 @@
 
 **Limits.** It also marks a version that no such instance has been in. It misses a migration to another process id, and a search of elements by version is not marked.
 
-**Test.** `IncompleteIndexTest.countsOfAVersionAreMarkedAfterAnInstanceWithoutElementsHasMigrated`.
+**Test.** `IncompleteIndexTest.countsOfAVersionAreMarkedAfterAnInstanceWithoutElementsHasMigrated`. `countsOfAVersionAreMarkedAfterAMigrationToAnotherProcess` is expected to fail.

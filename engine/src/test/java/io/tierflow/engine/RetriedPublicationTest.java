@@ -142,6 +142,21 @@ class RetriedPublicationTest extends EngineFixture {
     assertThat(messages.getSeenValues(key)).containsExactly(1);
   }
 
+  /** The first call has timed out at its client, so it has no retry. */
+  @Test
+  @ExpectedFailure(message = "messages after the only acknowledgement")
+  void retryOfALaterRepeatRevivesAMessageThatExpiredDuringIt() {
+    Request.Builder repeat =
+        publishWithIdempotencyKey().setIssuedAtMillis(cluster.nowMillis + 1_000);
+    long key = createReceiverAfterExpiry("k");
+
+    client.sendAndExpectOk(repeat.setIsRetry(true));
+
+    assertThat(messages.getSeenValues(key))
+        .as("messages after the only acknowledgement")
+        .containsExactly(1);
+  }
+
   /** The first call's answer has reached the client, but the leader has the same inputs. */
   @Test
   @ExpectedFailure(message = "messages taken after their expiry")

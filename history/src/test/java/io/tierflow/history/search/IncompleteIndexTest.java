@@ -54,6 +54,16 @@ class IncompleteIndexTest {
 
   @Test
   void countsOfAVersionAreMarkedAfterAnInstanceWithoutElementsHasMigrated() throws Exception {
+    checkMarksAfterAMigration("migrating");
+  }
+
+  @Test
+  @ExpectedFailure(message = "marks of the former version and of another")
+  void countsOfAVersionAreMarkedAfterAMigrationToAnotherProcess() throws Exception {
+    checkMarksAfterAMigration("other");
+  }
+
+  private void checkMarksAfterAMigration(String targetProcessId) throws Exception {
     ReadResponse.Builder response = ReadResponse.newBuilder();
     cluster.runCheckpoints(1);
     Database database = copyEvents("index");
@@ -66,7 +76,7 @@ class IncompleteIndexTest {
           .setInstanceKey(Long.MAX_VALUE)
           .setRootInstanceKey(Long.MAX_VALUE)
           .setDefinitionKey(definitionKey)
-          .setProcessId("migrating")
+          .setProcessId(definitionKey == 101 ? "migrating" : targetProcessId)
           .getInstanceBuilder()
           .setAction(definitionKey == 101 ? Instance.Action.STARTED : Instance.Action.MIGRATED)
           .setLevel(Level.INSTANCES);
@@ -88,6 +98,7 @@ class IncompleteIndexTest {
                 .countDefinitionElements(key, new byte[0])
                 .at("/page/hasMoreTotalItems")
                 .asBoolean())
+        .as("marks of the former version and of another")
         .containsExactly(true, false);
   }
 
