@@ -25,3 +25,22 @@ The table has the p50 in ms of each path's second pass, which runs compiled code
 
 **Result.** Publications over REST are slower in every run: their median by 0.4 ms (16%) with small variables, and by 1.7 ms (12%) with large ones. The cause is not known. The other paths are within the spread.
 The paths of creations, results, polls and streams ran too, but I did not keep their figures.
+
+## The last fixes
+
+Stored token times and key records for waiting elements are on a message's path. 5422941e4 and 48ac34544 ran alternately in the same way, with two clusters at once on 16 cores each:
+
+```sh
+options="--warm-up 20s --duration 15s --verify-sample 2000"
+TIERFLOW_HISTORY_LEVEL=elements bin/measure bench $options --scale 0.5 --population 50000
+bin/measure bench $options --workload relay --rest --scale 0.3 --population 20000
+```
+
+| Load | Figure | Before | After |
+| --- | --- | --- | --- |
+| gRPC, `shipment` at the level `elements`, 15,000 messages/s | CPU per message, µs | 402, 410, 400 | 406, 398, 416 |
+| | Publication p99, ms | 46, 50, 33 | 45, 38, 40 |
+| REST, `relay`, 9,000 messages/s | CPU per message, µs | 680, 652, 604 | 616, 594, 591 |
+| | Publication p99, ms | 72, 75, 61 | 52, 46, 90 |
+
+No cost shows beyond the spread. The first two runs of the older build waited 97 and 27 s for their virtual CPUs, and the others at most 6 s, so `relay` has not become faster. Large inputs were not timed again.

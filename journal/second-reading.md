@@ -48,3 +48,9 @@ Each reader had not written the change.
 | `StandbyDamageTest.plannedSwitchPassesALogThatExpiresAfterItsCheck` deletes the records itself | Stricter: it also requires the reload and the value |
 | `HistorySearchTest` with `allowPartialResults` | It was weaker, since no real node got the SDK's own requests any more. Restored |
 | `RandomStoreFaultTest`'s narrower exception | Stricter. Over 2,000 seeds it showed a bug of the fenced primary, which is fixed |
+| `FullDiskTest` with a `min-free-disk` of 1 B | Kept. With 16 MiB the node exited in 2 of 4 runs, and the assertion is the same |
+| `FiniteDiskTest`: the refused update has 1,200 bytes instead of one digit | It follows a changed rule, under which small results pass. What they can still do has an expected failure |
+| The two tests of a backlog of trials use a timer of 0.2 s instead of 10 s | Narrower: the trials' entries become due after 1 s, and no test has a timer behind those. Both testers' scripts do, and pass with 0.4 and 1.1 s |
+
+Nobody else read two changes. The keyed poll that passes beside no refused result left `FiniteDiskTest`'s passing test for an expected failure, when [that rule was undone](bugs/keyed-polls-fill-an-exhausted-disk.md).
+And two helpers of `IndexContract` now send `allowPartialResults`, while two new tests cover the default.

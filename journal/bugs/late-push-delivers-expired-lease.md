@@ -9,7 +9,7 @@
 **Fix.** For leases it also keeps the largest offset of all samples, and lowers it only as far as a round trip proves. If the partition's time has gone back, the return of a lease is such a round trip.
 That bound counts 100 ms less, since it can be ahead by a round trip, and timeouts of a few milliseconds must work.
 
-**A bug of that fix.** After a correction of all clocks, an idle gateway took its first jobs for expired, and a tester's poll got "no jobs". I had counted that return as a mere cost. The bound now falls by the growth of the slots' offsets.
+**A correction of all clocks** left that bound ahead until the next round trip, so an idle gateway could return valid jobs. A tester suspected a false "no jobs", but its polls got their jobs. The bound now falls by the growth of the slots' offsets.
 
 **Cost.** A comparison per response, and a pass over the slots when their offsets change.
 
